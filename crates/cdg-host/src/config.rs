@@ -15,12 +15,11 @@ pub struct HostConfig {
     /// The size of the uncommitted writes at which uploads are refused with a retry delay. Bulk
     /// uploads are refused at three quarters of it, and one thread's uploads at half.
     pub max_pending_bytes: usize,
-    /// The offered deltas, at one byte each, that clients may be preparing or sending.
-    pub offer_window_bytes: usize,
-    /// The large chunks that may be on their way to the node or uncommitted. A quarter of
-    /// `max_pending_bytes` limits it too.
+    /// The announced chunks that may be on their way to the node. A twelfth of `max_pending_bytes`
+    /// limits it too.
     pub transfer_window_bytes: usize,
-    /// The large uploads that may be between their validation and their commit.
+    /// The large uploads that may be between their validation and their commit. It grows while commits
+    /// are fast.
     pub commit_window_bytes: usize,
     /// A smaller upload waits for no window.
     pub min_large_upload_bytes: usize,
@@ -63,8 +62,7 @@ impl Default for HostConfig {
             result_key: [0; 32],
             get_unix_ms: None,
             max_pending_bytes: 128 << 20,
-            offer_window_bytes: 4 << 20,
-            transfer_window_bytes: 24 << 20,
+            transfer_window_bytes: 8 << 20,
             commit_window_bytes: 4 << 20,
             min_large_upload_bytes: 16 << 10,
             thread_cache_bytes: 128 << 20,
@@ -93,7 +91,6 @@ impl HostConfig {
             result_key: [0; 32],
             get_unix_ms: None,
             max_pending_bytes: 8 << 10,
-            offer_window_bytes: 1 << 10,
             transfer_window_bytes: 2 << 10,
             commit_window_bytes: 1 << 10,
             min_large_upload_bytes: 384,

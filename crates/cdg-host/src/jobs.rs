@@ -86,6 +86,10 @@ impl<T> JobQueues<T> {
         self.0[job.class as usize].push_item(job.queue, job);
     }
 
+    pub fn has_waiting_decodes(&self) -> bool {
+        !self.0[JobClass::Decode as usize].is_empty()
+    }
+
     /// Removes the next batch for `worker`.
     pub fn pop_batch(&mut self, worker: u8) -> Vec<Job<T>> {
         let [reads, decodes, large_jobs] = &mut self.0;

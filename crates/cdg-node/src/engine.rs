@@ -251,7 +251,9 @@ impl Engine {
                 self.routes
                     .update_leader(&self.replication, shard, &mut self.host);
             }
+            (self.host).set_receiving_backlog(self.replication.is_receiving_backlog());
             self.host.handle_tick(now.as_millis() as u64);
+            self.replication.set_backlog(self.host.is_busy());
             self.resume_sessions();
         }
         let now_us = now.as_micros() as u64;

@@ -10,10 +10,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cdg_delta::limits::MAX_CHUNK_BYTES;
 use cdg_wire::blobs::RESULT_ID_PREFIX;
 use cdg_wire::{
     ClientFrame, ContentHash, DeltaRange, DeltaRanges, MAX_OFFER_COUNT, Upload, UploaderRecord,
-    compute_content_hash, count_deltas,
+    Version, compute_content_hash, count_deltas,
 };
 
 use super::blobs::BlobUpload;
@@ -33,6 +34,8 @@ const MAX_RESTART_BYTES: usize = 256 << 10;
 const SAMPLE_COUNT: usize = 8;
 const MAX_EARLY_DELTA_COUNT: u64 = 1000;
 const MIN_LARGE_BACKLOG_DELTA_COUNT: u64 = 10_000;
+/// The first chunk of a large backlog is announced from this fraction of a piece on.
+const MIN_ANNOUNCED_SIZE_DIVISOR: usize = 8;
 /// Fits TCP's initial congestion window, together with the handshake.
 const MAX_EARLY_UPLOAD_BYTES: usize = 12 << 10;
 
@@ -91,6 +94,8 @@ pub struct Uploader {
     transfer: Option<(ContentHash, usize)>,
     /// Whether the host was asked for its stored pieces. Only the first large chunk can have any.
     has_probed: bool,
+    /// Whether the next chunk starts a large backlog, which waits for the host's admission.
+    needs_admission: bool,
     in_flight: VecDeque<SentFrame>,
     acknowledged_count: u64,
     /// The queue waits until these blobs are durable.
@@ -384,8 +389,8 @@ impl Uploader {
             (self.phase, self.is_drained) = (Phase::Streaming, true);
             return Ok(());
         }
-        self.has_large_backlog = matches!(self.phase, Phase::Starting)
-            && count_deltas(&ranges) >= MIN_LARGE_BACKLOG_DELTA_COUNT;
+        self.needs_admission = count_deltas(&ranges) >= MIN_LARGE_BACKLOG_DELTA_COUNT;
+        self.has_large_backlog = matches!(self.phase, Phase::Starting) && self.needs_admission;
         let is_sample = ranges.len() > max_count && matches!(self.phase, Phase::Starting);
         if ranges.len() > max_count {
             ranges = sample_ranges(&ranges, max_count);
@@ -483,8 +488,13 @@ impl Uploader {
         let is_large = self.transfer.is_some()
             || bytes.len() > self.piece_bytes
             || (self.was_interrupted && bytes.len() > socket.get_batch_bytes());
+        let needs_admission = std::mem::take(&mut self.needs_admission)
+            && bytes.len() >= self.piece_bytes / MIN_ANNOUNCED_SIZE_DIVISOR
+            && socket.version >= Version::V4;
         if is_large && self.send_piece(socket, &bytes) {
             return;
+        } else if needs_admission {
+            return self.send_announcement(socket, compute_content_hash(&bytes));
         }
         let QueuedUpload {
             mut frame,
@@ -516,6 +526,26 @@ impl Uploader {
         self.in_flight.push_back(sent);
     }
 
+    /// The host replies when it can receive the chunk, and says where an interrupted upload has stopped.
+    fn send_announcement(&mut self, socket: &mut Socket, hash: ContentHash) {
+        let uploads = self.queue.uploads.iter();
+        let byte_count: usize = uploads.map(|upload| upload.get_chunk_bytes().len()).sum();
+        self.in_flight.push_back(SentFrame {
+            piece_hash: Some(hash),
+            ..SentFrame::default()
+        });
+        let has_size = socket.version >= Version::V4;
+        socket.send_frame(&ClientFrame::Piece {
+            hash,
+            offset: if has_size {
+                byte_count.min(MAX_CHUNK_BYTES) as u32
+            } else {
+                0
+            },
+            bytes: Bytes::new(),
+        });
+    }
+
     /// Sends the next piece of the chunk `bytes`, and returns false if none is left.
     fn send_piece(&mut self, socket: &mut Socket, bytes: &Bytes) -> bool {
         let (hash, sent_bytes) = self.transfer.get_or_insert_with(|| {
@@ -527,12 +557,11 @@ impl Uploader {
         if start >= bytes.len() {
             return false;
         }
-        // The reply to an empty piece says where an interrupted upload has stopped.
-        let piece_bytes = if std::mem::replace(&mut self.has_probed, true) {
-            self.piece_bytes.min(socket.get_batch_bytes())
-        } else {
-            0
-        };
+        if !std::mem::replace(&mut self.has_probed, true) {
+            self.send_announcement(socket, hash);
+            return true;
+        }
+        let piece_bytes = self.piece_bytes.min(socket.get_batch_bytes());
         *sent_bytes = bytes.len().min(start + piece_bytes);
         let bytes = bytes.slice(start..*sent_bytes);
         self.in_flight.push_back(SentFrame {

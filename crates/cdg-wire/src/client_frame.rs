@@ -70,7 +70,8 @@ pub enum ClientFrame {
     /// Names actors with unacknowledged deltas, and their lengths. The reply is an inventory.
     Offer(Vec<(ActorId, u32)>),
     Upload(Upload),
-    /// The bytes at `offset` of the chunk with `hash`. They may repeat stored bytes, or be empty.
+    /// The bytes at `offset` of the chunk with `hash`. They may repeat stored bytes. A piece without
+    /// bytes announces the chunk, and from cluster version 4 its `offset` is the size of the queued uploads.
     Piece {
         hash: ContentHash,
         offset: u32,
@@ -333,6 +334,11 @@ impl ServerDecoder {
     /// so a node can answer them and relay the other frames.
     pub fn is_request(frame: &[u8]) -> bool {
         Self::read_tag(frame) == Some(tag::REQUEST)
+    }
+
+    /// Returns whether the encoded `frame` is a [`ClientFrame::Piece`].
+    pub fn is_piece(frame: &[u8]) -> bool {
+        Self::read_tag(frame) == Some(tag::PIECE)
     }
 
     /// Returns whether the encoded `frame` is a [`ClientFrame::Open`].

@@ -1,12 +1,11 @@
 //! Admission control: which writes the node accepts, and when the large ones proceed.
 //!
-//! A large upload passes three stages. Each has a [`ByteWindow`], and all have the same rule: wait in
+//! A large upload passes two stages. Each has a [`ByteWindow`], and both have the same rule: wait in
 //! arrival order for a grant, and release it when the stage ends or times out.
 //!
 //! | Stage | Starts with | Ends with | Without its window |
 //! | --- | --- | --- | --- |
-//! | Offer | The answer to an offer | The first upload or announcement | Small backlogs arrive all at once and fill the node's link |
-//! | Transfer | The reply to the announcement of a large chunk | The chunk's last piece | Large backlogs exceed the node's memory, and all commit at the very end |
+//! | Transfer | The reply to the announcement of a chunk | The chunk's last piece | Backlogs fill the node's link, exceed its memory, and all commit at the very end |
 //! | Commit | The validation of a chunk or piece | Its commit | Live edits wait behind uploads in the workers, the replication connections and the log |
 //!
 //! Small uploads never wait. Beyond its memory or disk space, the node refuses uploads, and the client
@@ -15,12 +14,14 @@
 //! This is also the one definition of a *busy* node, at which downloads and joins give way.
 //! See `journal/storm-admission.md`.
 
+mod load;
 mod window;
 
 use std::collections::BTreeSet;
 
 use cdg_wire::{Refusal, ShardId};
 
+use self::load::{LoadState, WriteLoad};
 use self::window::ByteWindow;
 use crate::config::HostConfig;
 use crate::disk_headroom::DiskHeadroom;
@@ -29,14 +30,17 @@ use crate::{ConnectionId, ThreadId};
 pub(crate) const OVERLOAD_RETRY_DELAY_MS: u32 = 100;
 
 /// A slow or distant client keeps uploading after this time, but without its grant.
-const CLIENT_TIMEOUT_MS: u64 = 100;
+const CLIENT_TIMEOUT_MS: u64 = 50;
 /// However long commits take, as on a slow disk, a window of uploads starts in each such time.
-const COMMIT_TIMEOUT_MS: u64 = 20;
+const COMMIT_TIMEOUT_MS: u64 = 30;
+/// The commit window grows up to this factor while commits take less than their timeout.
+const MAX_COMMIT_WINDOW_FACTOR: usize = 4;
+/// Announced and uncommitted uploads together may take this many transfer windows.
+const MAX_TRANSFER_WINDOW_COUNT: usize = 3;
 
 /// The stages of a large upload, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
-    Offer,
     Transfer,
     Commit,
 }
@@ -44,7 +48,6 @@ pub(crate) enum Stage {
 /// What waits for a window.
 #[derive(Clone, Copy)]
 pub(crate) enum Waiter {
-    Offer(ConnectionId),
     /// The running step of a session.
     Step(ConnectionId),
     BlobTask(u64),
@@ -81,11 +84,12 @@ pub(crate) struct AdmissionController {
     min_large_upload_bytes: usize,
     /// More pending bytes than this make the node busy. One client sends less.
     busy_pending_bytes: usize,
-    transfer_window_bytes: usize,
+    /// Pending bytes beyond this count against the transfer window.
+    max_uncounted_bytes: usize,
     now_ms: u64,
-    is_busy: bool,
+    load: LoadState,
     /// Indexed by [`Stage`].
-    windows: [ByteWindow<Waiter>; 3],
+    windows: [ByteWindow<Waiter>; 2],
     /// The size of the proposed writes and of the uploads that wait to be proposed.
     pub pending_bytes: usize,
     /// While either reason is set, the node accepts only essential writes.
@@ -102,19 +106,22 @@ impl AdmissionController {
     pub fn new(config: &HostConfig) -> Self {
         let transfer_bytes = config
             .transfer_window_bytes
-            .min(config.max_pending_bytes / 4);
+            .min(config.max_pending_bytes / 4 / MAX_TRANSFER_WINDOW_COUNT);
+        let commit_bytes = config.commit_window_bytes;
         Self {
             max_pending_bytes: config.max_pending_bytes,
             migration_step_bytes: config.rewrite_step_bytes,
             min_large_upload_bytes: config.min_large_upload_bytes,
-            busy_pending_bytes: config.commit_window_bytes.min(transfer_bytes),
-            transfer_window_bytes: transfer_bytes,
+            busy_pending_bytes: commit_bytes.min(MAX_TRANSFER_WINDOW_COUNT * transfer_bytes),
+            max_uncounted_bytes: (MAX_TRANSFER_WINDOW_COUNT - 1) * transfer_bytes,
             now_ms: 0,
-            is_busy: false,
+            load: LoadState::default(),
             windows: [
-                ByteWindow::new(config.offer_window_bytes, CLIENT_TIMEOUT_MS),
-                ByteWindow::new(transfer_bytes, CLIENT_TIMEOUT_MS),
-                ByteWindow::new(config.commit_window_bytes, COMMIT_TIMEOUT_MS),
+                ByteWindow::new(transfer_bytes..=transfer_bytes, CLIENT_TIMEOUT_MS),
+                ByteWindow::new(
+                    commit_bytes..=MAX_COMMIT_WINDOW_FACTOR * commit_bytes,
+                    COMMIT_TIMEOUT_MS,
+                ),
             ],
             pending_bytes: 0,
             overload_reason: None,
@@ -125,19 +132,49 @@ impl AdmissionController {
         }
     }
 
-    pub fn handle_tick(&mut self, now_ms: u64) {
+    /// `has_waiting_jobs` is whether uploads may be waiting for a worker.
+    pub fn handle_tick(&mut self, now_ms: u64, has_waiting_jobs: bool) {
         self.now_ms = now_ms;
         for window in &mut self.windows {
             window.expire_grants(now_ms);
         }
-        // Uploads arrive in bursts, so a backlog lasts while further ones wait.
-        self.is_busy = self.pending_bytes > self.busy_pending_bytes
-            || (self.is_busy && self.windows.iter().any(ByteWindow::has_waiters));
+        let write_load = if self.pending_bytes > self.busy_pending_bytes {
+            WriteLoad::High
+        } else if has_waiting_jobs || self.windows.iter().any(ByteWindow::has_waiters) {
+            WriteLoad::Queued
+        } else {
+            WriteLoad::Low
+        };
+        self.load.handle_tick(now_ms, write_load);
     }
 
     /// Returns whether a backlog of uploads needs the node's link and workers.
     pub fn is_busy(&self) -> bool {
-        self.is_busy
+        self.load.is_busy
+    }
+
+    /// Sets whether a leader is replicating its backlog to this node.
+    pub fn set_receiving_backlog(&mut self, is_receiving: bool) {
+        self.load.is_receiving_backlog = is_receiving;
+    }
+
+    /// Records that `connection` was asked for `delta_count` deltas.
+    pub fn add_backlog(&mut self, connection: ConnectionId, delta_count: u64) {
+        self.load.add_backlog(self.now_ms, connection, delta_count);
+    }
+
+    /// Records that `connection` has delivered its first upload or digest, or is closed.
+    pub fn remove_backlog(&mut self, connection: ConnectionId) {
+        self.load.remove_backlog(connection);
+    }
+
+    /// Returns what large downloads may send until the next tick.
+    pub fn get_download_budget(&self) -> usize {
+        self.load.get_download_budget()
+    }
+
+    pub fn record_download(&mut self, byte_count: usize) {
+        self.load.record_download(byte_count);
     }
 
     /// Requests `byte_count` bytes of the window of `stage`. Waiters with one `queue` share a turn.
@@ -173,12 +210,10 @@ impl AdmissionController {
 
     /// Returns the last stage that has a waiter and capacity for it.
     pub fn find_ready_stage(&self) -> Option<Stage> {
-        [Stage::Commit, Stage::Transfer, Stage::Offer]
-            .into_iter()
-            .find(|&stage| {
-                let window = &self.windows[stage as usize];
-                window.has_waiters() && window.has_capacity(self.get_other_bytes(stage))
-            })
+        [Stage::Commit, Stage::Transfer].into_iter().find(|&stage| {
+            let window = &self.windows[stage as usize];
+            window.has_waiters() && window.has_capacity(self.get_other_bytes(stage))
+        })
     }
 
     pub fn release_grant(&mut self, grant: Option<Grant>) {
@@ -191,10 +226,7 @@ impl AdmissionController {
     /// for less while the node has not committed what they have sent.
     fn get_other_bytes(&self, stage: Stage) -> usize {
         match stage {
-            Stage::Offer => self
-                .pending_bytes
-                .saturating_sub(self.transfer_window_bytes),
-            Stage::Transfer => self.pending_bytes,
+            Stage::Transfer => self.pending_bytes.saturating_sub(self.max_uncounted_bytes),
             Stage::Commit => 0,
         }
     }

@@ -1,9 +1,13 @@
 //! A limit on the bytes in one stage of the upload path, with a queue of those that wait for it.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use crate::ThreadId;
 use crate::fair_queue::FairQueue;
+
+/// A grant changes the capacity by this fraction of its size.
+const CAPACITY_CHANGE_DIVISOR: usize = 4;
 
 struct Grant {
     byte_count: usize,
@@ -15,8 +19,12 @@ struct Grant {
 ///
 /// A grant ends when its holder releases it, or after a timeout. So a slow client or disk cannot
 /// block the window, which passes at least `capacity_bytes` in each `timeout_ms`.
+///
+/// Within its range, the capacity grows with each grant that is released in time while others wait, and
+/// shrinks with each that expires. It thus follows what the stage passes in one timeout.
 pub(super) struct ByteWindow<W> {
     capacity_bytes: usize,
+    capacity_range: RangeInclusive<usize>,
     timeout_ms: u64,
     /// By ID, which is also the order of expiry.
     grants: BTreeMap<u64, Grant>,
@@ -27,9 +35,10 @@ pub(super) struct ByteWindow<W> {
 }
 
 impl<W> ByteWindow<W> {
-    pub fn new(capacity_bytes: usize, timeout_ms: u64) -> Self {
+    pub fn new(capacity_range: RangeInclusive<usize>, timeout_ms: u64) -> Self {
         Self {
-            capacity_bytes,
+            capacity_bytes: *capacity_range.start(),
+            capacity_range,
             timeout_ms,
             grants: BTreeMap::new(),
             granted_bytes: 0,
@@ -66,7 +75,12 @@ impl<W> ByteWindow<W> {
 
     /// Ends the grant `id`, unless it has expired.
     pub fn release_grant(&mut self, id: u64) {
-        self.granted_bytes -= self.grants.remove(&id).map_or(0, |grant| grant.byte_count);
+        let byte_count = self.grants.remove(&id).map_or(0, |grant| grant.byte_count);
+        self.granted_bytes -= byte_count;
+        if self.has_waiters() {
+            self.capacity_bytes = (self.capacity_bytes + byte_count / CAPACITY_CHANGE_DIVISOR)
+                .min(*self.capacity_range.end());
+        }
     }
 
     pub fn expire_grants(&mut self, now_ms: u64) {
@@ -75,7 +89,11 @@ impl<W> ByteWindow<W> {
             .first_entry()
             .filter(|grant| grant.get().expiry_ms <= now_ms)
         {
-            self.granted_bytes -= oldest.remove().byte_count;
+            let byte_count = oldest.remove().byte_count;
+            self.granted_bytes -= byte_count;
+            self.capacity_bytes = (self.capacity_bytes)
+                .saturating_sub(byte_count / CAPACITY_CHANGE_DIVISOR)
+                .max(*self.capacity_range.start());
         }
     }
 
@@ -105,7 +123,7 @@ mod tests {
 
     /// Returns a window of 100 bytes and 10 ms that two grants fill, and the ID of the first.
     fn create_full_window() -> (ByteWindow<char>, u64) {
-        let mut window = ByteWindow::new(100, 10);
+        let mut window = ByteWindow::new(100..=100, 10);
         let first_id = window.request_bytes(0, 0, 1, 'x', 50).unwrap();
         window.request_bytes(5, 0, 1, 'y', 50).unwrap();
         (window, first_id)
@@ -144,6 +162,28 @@ mod tests {
         window.release_grant(first_id);
         assert_eq!(take_waiters(&mut window, 14, 0), "");
         assert_eq!(take_waiters(&mut window, 15, 0), "b");
+    }
+
+    #[test]
+    fn capacity_grows_with_prompt_releases_and_shrinks_with_timeouts() {
+        let mut window = ByteWindow::new(40..=80, 10);
+        for _ in 0..100 {
+            window.waiters.push_item(1, ('a', 20));
+        }
+        for expected_bytes in [45, 50, 55, 60, 65, 70, 75, 80, 80] {
+            let (_, id) = window.grant_next_waiter(0).unwrap();
+            window.release_grant(id);
+            assert_eq!(window.capacity_bytes, expected_bytes);
+        }
+        for (now_ms, expected) in [
+            (0, "aaaa"),
+            (10, "aaa"),
+            (20, "aaa"),
+            (30, "aa"),
+            (40, "aa"),
+        ] {
+            assert_eq!(take_waiters(&mut window, now_ms, 0), expected);
+        }
     }
 
     #[test]

@@ -80,7 +80,6 @@ impl Distributor {
     pub fn handle_tick(&mut self, context: &mut Context, threads: &ThreadTable) {
         self.credits.now_ms = context.now_ms;
         self.balance_downloads(context, threads);
-        self.scheduler.handle_tick(context.admission.is_busy());
     }
 
     pub fn get_cached_bytes(&self) -> usize {

@@ -22,8 +22,6 @@ const TRANSCRIPT_TURN_INTERVAL: u64 = 32;
 const OLDEST_TURN_INTERVAL: u64 = 3;
 /// The other turns choose among this many waiting sessions.
 const MAX_CANDIDATE_COUNT: usize = 256;
-/// What large downloads may send between two ticks of a busy node.
-const BUSY_BUDGET_BYTES: usize = 512 << 10;
 /// A thread with this many sessions holds its transcripts while it receives a backlog, or while the
 /// following fraction of them lack files.
 const MIN_HOLD_SESSION_COUNT: usize = 16;
@@ -48,31 +46,19 @@ pub(super) struct DownloadScheduler {
     transcripts: FairQueue<(ConnectionId, u64)>,
     large_turn_count: u64,
     link_budget_bytes: usize,
-    /// What is left of [`BUSY_BUDGET_BYTES`]. It is `None` unless the node is busy.
-    busy_budget_bytes: Option<usize>,
 }
 
 impl DownloadScheduler {
-    pub fn handle_tick(&mut self, is_busy: bool) {
-        self.busy_budget_bytes = is_busy.then_some(BUSY_BUDGET_BYTES);
-    }
-
     pub fn set_link_budget(&mut self, byte_count: usize) {
         self.link_budget_bytes = byte_count;
     }
 
     pub fn record_large_turn(&mut self, sent_bytes: usize) {
-        for budget_bytes in self
-            .busy_budget_bytes
-            .iter_mut()
-            .chain([&mut self.link_budget_bytes])
-        {
-            *budget_bytes = budget_bytes.saturating_sub(sent_bytes);
-        }
+        self.link_budget_bytes = self.link_budget_bytes.saturating_sub(sent_bytes);
     }
 
     fn has_budget(&self) -> bool {
-        self.link_budget_bytes > 0 && self.busy_budget_bytes != Some(0)
+        self.link_budget_bytes > 0
     }
 
     pub fn is_ready(&self) -> bool {

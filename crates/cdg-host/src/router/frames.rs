@@ -80,10 +80,16 @@ impl Host {
                 offset,
                 bytes,
             } => {
-                let step = UploadStep::Piece {
-                    hash,
-                    offset,
-                    bytes,
+                let step = match bytes.is_empty() {
+                    true => UploadStep::Announcement {
+                        hash,
+                        byte_count: offset as usize,
+                    },
+                    false => UploadStep::Piece {
+                        hash,
+                        offset,
+                        bytes,
+                    },
                 };
                 shard_host.admit_step(context, connection, step)?
             }

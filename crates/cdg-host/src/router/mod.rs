@@ -122,6 +122,16 @@ impl Host {
         self.context.admission.shards_without_space = shards;
     }
 
+    /// Returns whether a backlog of uploads is arriving or waiting, so that downloads give way.
+    pub fn is_busy(&self) -> bool {
+        self.context.admission.is_busy()
+    }
+
+    /// Downloads also give way while a leader replicates its backlog to this node.
+    pub fn set_receiving_backlog(&mut self, is_receiving: bool) {
+        self.context.admission.set_receiving_backlog(is_receiving);
+    }
+
     pub fn set_disk_headroom(&mut self, headroom: DiskHeadroom) {
         self.context.admission.set_disk_headroom(headroom);
     }
@@ -146,7 +156,7 @@ impl Host {
     pub fn handle_tick(&mut self, now_ms: u64) {
         let context = &mut self.context;
         context.now_ms = now_ms;
-        context.admission.handle_tick(now_ms);
+        (context.admission).handle_tick(now_ms, self.jobs.has_waiting_decodes());
         self.shard_host.handle_tick(context);
         self.blobs.handle_tick(context);
         context
@@ -165,9 +175,6 @@ impl Host {
         while let Some((waiter, grant)) = self.context.admission.poll_grant() {
             let context = &mut self.context;
             match waiter {
-                Waiter::Offer(connection) => {
-                    self.shard_host.resume_offer(context, connection, grant)
-                }
                 Waiter::Step(connection) => self
                     .shard_host
                     .resume_admitted_step(context, connection, grant),
@@ -175,11 +182,13 @@ impl Host {
             }
             self.dispatch_events();
         }
+        let link_bytes = link_bytes.min(self.context.admission.get_download_budget());
         let sent_bytes = self.distributor.serve_downloads(
             &mut self.context,
             &self.shard_host.threads,
             link_bytes,
         );
+        self.context.admission.record_download(sent_bytes);
         self.dispatch_events();
         sent_bytes
     }

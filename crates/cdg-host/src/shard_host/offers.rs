@@ -1,17 +1,12 @@
-//! Answers the offers of sessions, once no other session uploads their deltas and the node can
-//! receive them.
+//! Answers the offers of sessions, once no other session uploads their deltas.
 
 use cdg_wire::{Refusal, ServerFrame};
 
 use super::ShardHost;
 use super::negotiation::Offer;
-use crate::admission::{Admission, Grant, Stage, Waiter};
 use crate::context::Context;
 use crate::index::LogIndex;
 use crate::{ConnectionId, ThreadId};
-
-/// This many deltas fill a client's upload window, so a larger offer does not send more at once.
-const MAX_COUNTED_DELTA_COUNT: u64 = 2_000_000;
 
 impl ShardHost {
     pub fn handle_offer(
@@ -29,22 +24,8 @@ impl ShardHost {
             return Ok(());
         }
         thread.negotiation.remove_connection(connection);
-        match &mut session.upload.waiting_offer {
-            Some(earlier) => *earlier = offer,
-            None => self.answer_offer(context, connection, offer, None),
-        }
+        self.answer_offer(context, connection, offer);
         Ok(())
-    }
-
-    /// Continues the offer of `connection` that has waited for `grant`, if the session is still open.
-    pub fn resume_offer(&mut self, context: &mut Context, connection: ConnectionId, grant: Grant) {
-        match self
-            .find_session(connection)
-            .and_then(|(session, _)| session.upload.waiting_offer.take())
-        {
-            Some(offer) => self.answer_offer(context, connection, offer, Some(grant)),
-            None => context.admission.release_grant(Some(grant)),
-        }
     }
 
     /// Records that an upload of `connection` is still arriving.
@@ -60,46 +41,27 @@ impl ShardHost {
             && let Some(thread) = self.threads.get_mut(id)
         {
             for (connection, offer) in std::mem::take(&mut thread.negotiation.blocked_offers) {
-                self.answer_offer(context, connection, offer, None);
+                self.answer_offer(context, connection, offer);
             }
         }
     }
 
-    /// Answers `offer`, or else queues it for its leases or for the offer window.
-    fn answer_offer(
-        &mut self,
-        context: &mut Context,
-        connection: ConnectionId,
-        offer: Offer,
-        mut grant: Option<Grant>,
-    ) {
+    /// Answers `offer`, or else queues it for its leases.
+    fn answer_offer(&mut self, context: &mut Context, connection: ConnectionId, offer: Offer) {
         let Some((session, thread)) = self.find_session(connection) else {
             return;
         };
-        let (id, state, admission) = (session.thread, &mut session.upload, &mut context.admission);
-        admission.release_grant(state.client_grant.take());
+        let (id, admission) = (session.thread, &mut context.admission);
+        admission.release_grant(session.upload.transfer_grant.take());
         if thread
             .negotiation
             .is_blocked(&offer, &thread.index, context.now_ms)
         {
-            admission.release_grant(grant);
             thread.negotiation.blocked_offers.push((connection, offer));
             self.negotiating_threads.insert(id);
             return;
         }
-        if grant.is_none() {
-            // Typing has about one byte for each delta. Larger deltas make a chunk that is announced.
-            let byte_count = count_new_deltas(&offer, &thread.index);
-            match admission.request_bytes(Stage::Offer, id, Waiter::Offer(connection), byte_count) {
-                Admission::Exempt => {}
-                Admission::Granted(granted) => grant = Some(granted),
-                Admission::Queued => {
-                    state.waiting_offer = Some(offer);
-                    return;
-                }
-            }
-        }
-        state.client_grant = grant;
+        admission.add_backlog(connection, count_new_deltas(&offer, &thread.index));
         context
             .outbox
             .send_frame(connection, create_inventory(&offer, &thread.index));
@@ -109,12 +71,12 @@ impl ShardHost {
     }
 }
 
-/// Counts the deltas of `offer` that the log lacks, up to [`MAX_COUNTED_DELTA_COUNT`].
-fn count_new_deltas(offer: &Offer, index: &LogIndex) -> usize {
+/// Counts the deltas of `offer` that the log lacks.
+fn count_new_deltas(offer: &Offer, index: &LogIndex) -> u64 {
     let counts = offer
         .iter()
         .map(|&(actor, length)| u64::from(length.saturating_sub(index.get_length(actor))));
-    counts.sum::<u64>().min(MAX_COUNTED_DELTA_COUNT) as usize
+    counts.sum()
 }
 
 fn create_inventory(offer: &Offer, index: &LogIndex) -> ServerFrame {

@@ -185,7 +185,10 @@ impl ShardHost {
         let Some(session) = self.sessions.remove(&connection) else {
             return;
         };
-        context.admission.release_grant(session.upload.client_grant);
+        context.admission.remove_backlog(connection);
+        context
+            .admission
+            .release_grant(session.upload.transfer_grant);
         context.admission.release_grant(session.upload.commit_grant);
         let id = session.thread;
         context.admission.pending_bytes -= session.upload.queued_bytes;

@@ -6,6 +6,7 @@
 
 use std::mem;
 
+use bytes::Bytes;
 use cdg_wire::{AccessRole, Refusal, ServerFrame, Upload};
 
 use super::ShardHost;
@@ -19,8 +20,10 @@ use crate::jobs::JobClass;
 use crate::log_reader::LogReader;
 use crate::{ConnectionId, ThreadId};
 
-/// The size that the transfer window assumes for an announced chunk, in pieces.
-const ANNOUNCED_PIECE_COUNT: usize = 4;
+/// The most pieces that an announced chunk counts as, which is what a client sends without a reply.
+const MAX_ANNOUNCED_PIECE_COUNT: usize = 8;
+/// The size of a chunk whose announcement has none, in pieces.
+const DEFAULT_ANNOUNCED_PIECE_COUNT: usize = 3;
 
 impl ShardHost {
     /// Returns the proofs that the next upload of `connection` will have.
@@ -45,8 +48,8 @@ impl ShardHost {
                 .check_thread_role(&thread.name, AccessRole::Write)?;
         }
         let (state, outbox) = (&mut session.upload, &mut context.outbox);
-        if step.is_announcement() || !matches!(step, UploadStep::Piece { .. }) {
-            context.admission.release_grant(state.client_grant.take());
+        if !matches!(step, UploadStep::Piece { .. }) {
+            context.admission.release_grant(state.transfer_grant.take());
         }
         if state.is_refused {
             return Ok(());
@@ -98,13 +101,17 @@ impl ShardHost {
         connection: ConnectionId,
         step: UploadStep,
     ) -> Result<(), Refusal> {
-        let (stage, byte_count) = match step.get_class() {
-            WriteClass::Bulk if step.is_announcement() => (
+        let piece_bytes = context.config.piece_bytes;
+        let (stage, byte_count) = match (&step, step.get_class()) {
+            (UploadStep::Announcement { byte_count: 0, .. }, _) => {
+                (Stage::Transfer, DEFAULT_ANNOUNCED_PIECE_COUNT * piece_bytes)
+            }
+            (&UploadStep::Announcement { byte_count, .. }, _) => (
                 Stage::Transfer,
-                ANNOUNCED_PIECE_COUNT * context.config.piece_bytes,
+                byte_count.min(MAX_ANNOUNCED_PIECE_COUNT * piece_bytes),
             ),
-            WriteClass::Bulk => (Stage::Commit, step.get_memory_bytes()),
-            WriteClass::Live | WriteClass::Essential => {
+            (_, WriteClass::Bulk) => (Stage::Commit, step.get_memory_bytes()),
+            (_, WriteClass::Live | WriteClass::Essential) => {
                 return self.run_step(context, connection, step);
             }
         };
@@ -182,12 +189,18 @@ impl ShardHost {
             UploadStep::Backfill { offset, upload } => {
                 self.resolve_upload(context, connection, upload, ChunkPurpose::Backfill(offset))
             }
+            UploadStep::Announcement { hash, .. } => {
+                self.store_piece(context, connection, hash, 0, Bytes::new())
+            }
             UploadStep::Piece {
                 hash,
                 offset,
                 bytes,
             } => self.store_piece(context, connection, hash, offset as usize, bytes),
-            UploadStep::Digest(digest) => self.check_digest(context, connection, digest),
+            UploadStep::Digest(digest) => {
+                context.admission.remove_backlog(connection);
+                self.check_digest(context, connection, digest)
+            }
         }
     }
 

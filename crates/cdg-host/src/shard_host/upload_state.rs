@@ -9,7 +9,6 @@ use cdg_wire::{
     ValidUpload,
 };
 
-use super::negotiation::Offer;
 use crate::admission::{Grant, Stage, WriteClass};
 use crate::entry::ENTRY_OVERHEAD_BYTES;
 use crate::items::StagedItem;
@@ -26,6 +25,11 @@ pub(crate) struct UploadProofs {
 
 pub(crate) enum UploadStep {
     Upload(Upload, UploadProofs),
+    /// The client sends no more before the reply. `byte_count` is 0 if it has not named the size.
+    Announcement {
+        hash: ContentHash,
+        byte_count: usize,
+    },
     Piece {
         hash: ContentHash,
         offset: u32,
@@ -39,12 +43,6 @@ pub(crate) enum UploadStep {
 }
 
 impl UploadStep {
-    /// Returns whether this is the empty piece with which a client announces a large chunk. The
-    /// client sends no more before the reply.
-    pub(super) fn is_announcement(&self) -> bool {
-        matches!(self, Self::Piece { bytes, .. } if bytes.is_empty())
-    }
-
     pub(super) fn get_class(&self) -> WriteClass {
         match self {
             Self::Digest(_) => WriteClass::Essential,
@@ -70,6 +68,7 @@ impl UploadStep {
                     get_upload_bytes(upload) + proofs.former_uploaders.get_memory_bytes()
                 }
                 Self::Backfill { upload, .. } => get_upload_bytes(upload),
+                Self::Announcement { .. } => 0,
                 Self::Piece { bytes, .. } => bytes.len(),
                 Self::Digest(digest) => size_of_val(&digest.ranges[..]),
             }
@@ -184,11 +183,10 @@ pub(super) struct UploadState {
     /// The memory of the steps in `queue`, and of the running one, which has `running_bytes`.
     pub queued_bytes: usize,
     pub(super) running_bytes: usize,
-    /// What waits for a window of the admission controller. Most sessions never have either.
+    /// What waits for a window of the admission controller. Most sessions never have one.
     pub(super) waiting_step: Option<Box<UploadStep>>,
-    pub(super) waiting_offer: Option<Offer>,
-    /// Held from the answer to an offer or an announcement until its upload has arrived.
-    pub(super) client_grant: Option<Grant>,
+    /// Held from the answer to an announcement until its upload has arrived.
+    pub(super) transfer_grant: Option<Grant>,
     /// Held from the start of the running step until its commit.
     pub(super) commit_grant: Option<Grant>,
 }
@@ -197,7 +195,7 @@ impl UploadState {
     /// Keeps `grant`, and returns the one that it replaces.
     pub fn replace_grant(&mut self, grant: Grant) -> Option<Grant> {
         match grant.stage {
-            Stage::Offer | Stage::Transfer => self.client_grant.replace(grant),
+            Stage::Transfer => self.transfer_grant.replace(grant),
             Stage::Commit => self.commit_grant.replace(grant),
         }
     }

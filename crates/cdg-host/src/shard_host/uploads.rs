@@ -78,6 +78,7 @@ impl ShardHost {
         item: Option<StagedItem>,
         proofs: UploadProofs,
     ) -> Result<(), Refusal> {
+        context.admission.remove_backlog(connection);
         self.check_format(context, connection, &upload.chunk)?;
         let (session, thread) = self.get_session(connection)?;
         let mut former_uploaders = proofs.former_uploaders.list_records(&upload.summary.ranges);

@@ -321,6 +321,10 @@ impl FrameReader {
         mut buffer: BytesMut,
         budgets: &ReceiveBudgets,
     ) -> Result<Vec<ClientFrame>, ReadError> {
+        // The decoder does not read the bytes of a piece.
+        if ServerDecoder::is_piece(&buffer) {
+            return Ok(Vec::from_iter(self.decoder.decode_frame(&mut buffer)?));
+        }
         let slot = budgets.decoder_slots.clone().acquire_owned().await;
         let mut decoder = std::mem::take(&mut self.decoder);
         let decoding = tokio::task::spawn_blocking(move || {

@@ -1,0 +1,152 @@
+//! Decides when the node is *busy* with a backlog of uploads, and what its downloads may send meanwhile.
+//!
+//! Downloads delay uploads and their replication, on the host and on its followers: they take the link,
+//! the processors and the TCP acknowledgements' position in the queue. No replica is ready before the
+//! last upload, so downloads wait. See `journal/storm-acknowledgements.md`.
+
+use std::collections::BTreeMap;
+
+use crate::ConnectionId;
+
+/// A smaller offer does not count. A first offer lists only a sample of its actors.
+const MIN_BACKLOG_DELTA_COUNT: u64 = 4096;
+/// This many offered backlogs make the node busy, and it stays so while it has the second number.
+const STARTING_BACKLOG_COUNT: usize = 16;
+const LASTING_BACKLOG_COUNT: usize = 3;
+/// A slow client keeps uploading after this time, but no longer holds back downloads.
+const BACKLOG_TIMEOUT_MS: u64 = 1500;
+/// What large downloads may send in each millisecond while they are limited.
+const DOWNLOAD_BYTES_PER_MS: usize = 50_000;
+/// After this time, that rate doubles in each interval, so that endless uploads starve no download.
+const MIN_RATE_DURATION_MS: u64 = 2000;
+const DOUBLING_INTERVAL_MS: u64 = 500;
+const MAX_DOUBLING_COUNT: u64 = 8;
+/// A late tick grants no more than this time's budget.
+const MAX_TICK_INTERVAL_MS: u64 = 100;
+
+/// What the node has accepted and not committed.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum WriteLoad {
+    Low,
+    /// Uploads wait for a grant or a worker. That does not make the node busy, but keeps it so.
+    Queued,
+    High,
+}
+
+#[derive(Default)]
+pub(super) struct LoadState {
+    /// The sessions that have offered a backlog and not uploaded it, each with its expiry time.
+    backlogs: BTreeMap<ConnectionId, u64>,
+    pub is_busy: bool,
+    /// Whether a leader is replicating its backlog to this node.
+    pub is_receiving_backlog: bool,
+    last_tick_ms: u64,
+    /// `None` while downloads are not limited.
+    limit: Option<DownloadLimit>,
+}
+
+struct DownloadLimit {
+    start_ms: u64,
+    /// What is left until the next tick.
+    budget_bytes: usize,
+}
+
+impl LoadState {
+    /// Records the answer to an offer of `delta_count` deltas that the log lacks.
+    pub fn add_backlog(&mut self, now_ms: u64, connection: ConnectionId, delta_count: u64) {
+        if delta_count >= MIN_BACKLOG_DELTA_COUNT {
+            (self.backlogs).insert(connection, now_ms + BACKLOG_TIMEOUT_MS);
+        }
+    }
+
+    pub fn remove_backlog(&mut self, connection: ConnectionId) {
+        self.backlogs.remove(&connection);
+    }
+
+    pub fn handle_tick(&mut self, now_ms: u64, write_load: WriteLoad) {
+        self.backlogs.retain(|_, expiry_ms| now_ms < *expiry_ms);
+        let backlog_count = self.backlogs.len();
+        self.is_busy = match self.is_busy {
+            false => write_load == WriteLoad::High || backlog_count >= STARTING_BACKLOG_COUNT,
+            true => write_load != WriteLoad::Low || backlog_count >= LASTING_BACKLOG_COUNT,
+        };
+        let interval_ms = now_ms - std::mem::replace(&mut self.last_tick_ms, now_ms);
+        let start_ms = self.limit.take().map_or(now_ms, |limit| limit.start_ms);
+        if self.is_busy || self.is_receiving_backlog {
+            let doubling_count = (now_ms - start_ms)
+                .saturating_sub(MIN_RATE_DURATION_MS)
+                .div_ceil(DOUBLING_INTERVAL_MS);
+            let byte_count = DOWNLOAD_BYTES_PER_MS * interval_ms.min(MAX_TICK_INTERVAL_MS) as usize;
+            self.limit = Some(DownloadLimit {
+                start_ms,
+                budget_bytes: byte_count << doubling_count.min(MAX_DOUBLING_COUNT),
+            });
+        }
+    }
+
+    pub fn get_download_budget(&self) -> usize {
+        (self.limit.as_ref()).map_or(usize::MAX, |limit| limit.budget_bytes)
+    }
+
+    pub fn record_download(&mut self, byte_count: usize) {
+        if let Some(limit) = &mut self.limit {
+            limit.budget_bytes = limit.budget_bytes.saturating_sub(byte_count);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_busy_state() -> LoadState {
+        let mut state = LoadState::default();
+        for connection in 0..STARTING_BACKLOG_COUNT as ConnectionId {
+            state.handle_tick(0, WriteLoad::Queued);
+            assert!(!state.is_busy);
+            state.add_backlog(0, connection, MIN_BACKLOG_DELTA_COUNT);
+            state.add_backlog(0, 100 + connection, MIN_BACKLOG_DELTA_COUNT - 1);
+        }
+        state.handle_tick(10, WriteLoad::Low);
+        state
+    }
+
+    #[test]
+    fn downloads_are_limited_until_the_backlogs_have_arrived() {
+        let mut state = create_busy_state();
+        state.record_download(100_000);
+        assert_eq!(state.get_download_budget(), 400_000);
+        for connection in (0..STARTING_BACKLOG_COUNT).rev() {
+            state.remove_backlog(connection as ConnectionId);
+            state.handle_tick(20, WriteLoad::Low);
+            assert_eq!(state.is_busy, connection >= LASTING_BACKLOG_COUNT);
+        }
+        assert_eq!(state.get_download_budget(), usize::MAX);
+    }
+
+    #[test]
+    fn silent_clients_limit_downloads_only_until_the_timeout() {
+        let mut state = create_busy_state();
+        state.handle_tick(BACKLOG_TIMEOUT_MS - 1, WriteLoad::Low);
+        assert!(state.is_busy);
+        state.handle_tick(BACKLOG_TIMEOUT_MS, WriteLoad::Low);
+        assert_eq!(state.get_download_budget(), usize::MAX);
+    }
+
+    #[test]
+    fn endless_backlog_of_a_leader_does_not_starve_downloads() {
+        let mut state = LoadState {
+            is_receiving_backlog: true,
+            ..LoadState::default()
+        };
+        let budgets = Vec::from_iter((1..=600).map(|tick| {
+            state.handle_tick(10 * tick, WriteLoad::Low);
+            state.get_download_budget()
+        }));
+        assert!(!state.is_busy);
+        assert_eq!(
+            [budgets[0], budgets[200], budgets[201], budgets[599]],
+            [500_000, 500_000, 1_000_000, 128_000_000]
+        );
+    }
+}
