@@ -52,6 +52,10 @@ pub struct HostConfig {
     /// A download is delegated only if sending it to all other sessions of its thread would take at
     /// least this much.
     pub min_fan_out_bytes: u64,
+    /// A smaller payload is sent itself, also to a client with a cache.
+    pub min_block_bytes: usize,
+    /// The number of blocks whose keys and caches the node remembers.
+    pub max_tracked_block_count: usize,
 }
 
 impl Default for HostConfig {
@@ -78,6 +82,8 @@ impl Default for HostConfig {
             min_bulk_bytes: 256 << 10,
             min_delegated_bytes: 16 << 10,
             min_fan_out_bytes: 4 << 20,
+            min_block_bytes: 4 << 10,
+            max_tracked_block_count: 32_768,
         }
     }
 }
@@ -107,6 +113,8 @@ impl HostConfig {
             min_bulk_bytes: 1 << 10,
             min_delegated_bytes: 512,
             min_fan_out_bytes: 0,
+            min_block_bytes: 48,
+            max_tracked_block_count: 32,
         }
     }
 }
@@ -124,6 +132,9 @@ pub struct HostMetrics {
     pub duplicate_run_count: u64,
     pub downloaded_bytes: u64,
     pub delegation_count: u64,
+    /// The size of the blocks to which clients were referred.
+    #[serde(default)]
+    pub referenced_bytes: u64,
     pub refusal_count: u64,
     pub redirect_count: u64,
     pub cursor_mismatch_count: u64,

@@ -112,6 +112,11 @@ impl Entry {
         (self.start.offset..self.end.offset).contains(&offset)
     }
 
+    /// Returns whether the transcript has at least `min_bytes`, so that it travels by itself.
+    pub fn is_separated(&self, min_bytes: usize) -> bool {
+        self.chunk.byte_count - self.chunk.files_bytes >= min_bytes
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         let chunk_bytes = match &self.chunk.content {
             Content::Inline(bytes) => bytes.len(),

@@ -76,6 +76,8 @@ pub enum Cause {
     RequestTimeout { timeout_ms: u64 },
     #[error("follower {address} is behind")]
     LaggingFollower { address: String },
+    #[error("cache {address} is not used: {reason}")]
+    FailedCache { address: String, reason: String },
     #[error("invalid reply from the server: {description}")]
     ProtocolViolation { description: String },
     #[error("sync did not finish within {} ms{}", timeout.as_millis(), format_suffix(last_error))]

@@ -1,10 +1,12 @@
-//! A download that the host has delegated to a follower. Any failure returns it to the host.
+//! A download that the host has delegated to a follower, or to itself if the client has a cache. Any
+//! failure returns it to the session.
 
-use cdg_wire::{ClientFrame, Delegation, DownloadPosition, FetchRequest, Stream};
+use cdg_wire::{ClientFrame, Delegation, DownloadPosition, FetchRequest, ServerFrame, Stream};
 
+use super::cache::CacheConnection;
 use super::inbox::Inbox;
 use super::socket::{Socket, Transport};
-use super::{Cause, SyncError};
+use super::{Cause, ClientOutput, SyncError};
 
 /// A follower that answers pings but sends no entries for this many response timeouts is not
 /// receiving the log.
@@ -13,7 +15,12 @@ const STALL_TIMEOUT_FACTOR: u64 = 2;
 /// The time for TCP to connect to another address than the session's, beyond two round trips.
 const CONNECT_TIMEOUT_MS: u64 = 30;
 
+/// A connection without a fetch leaves its cache after this time.
+const CACHE_LINGER_MS: u64 = 5000;
+
 struct Fetch {
+    /// The request waits for the cache's identity.
+    unsent_request: Option<Box<FetchRequest>>,
     delegation: Delegation,
     /// The received position and the buffered bytes at the last check.
     progress: (DownloadPosition, usize),
@@ -23,20 +30,60 @@ struct Fetch {
 
 pub struct FollowerConnection {
     pub socket: Socket,
+    pub cache: Option<CacheConnection>,
     fetch: Option<Fetch>,
+    /// The last turn with a fetch.
+    active_ms: u64,
     /// `None` if the address is known to be reachable.
     connect_timeout_ms: Option<u64>,
 }
 
 impl FollowerConnection {
-    pub fn connect(transport: &mut Transport, address: String, session: &Socket) -> Self {
+    pub fn connect(
+        transport: &mut Transport,
+        address: String,
+        session: &Socket,
+        cache_address: Option<String>,
+    ) -> Self {
         let is_known =
             address == session.address || transport.configured_servers.contains(&address);
         Self {
             connect_timeout_ms: (!is_known)
                 .then_some(CONNECT_TIMEOUT_MS + 2 * session.link.round_trip_ms),
             socket: Socket::connect(transport, address),
+            cache: cache_address.map(|address| CacheConnection::connect(transport, address)),
             fetch: None,
+            active_ms: transport.now_ms,
+        }
+    }
+
+    pub fn close(self, transport: &mut Transport) {
+        self.socket.close(transport);
+        let close_cache = self
+            .cache
+            .map(|cache| ClientOutput::Close { socket: cache.id });
+        transport.outputs.extend(close_cache);
+    }
+
+    pub fn has_failed_cache(&self) -> bool {
+        self.cache
+            .as_ref()
+            .is_some_and(|cache| cache.failure.is_some())
+    }
+
+    /// Returns when to close the connection, so that idle replicas do not use up those of a cache.
+    pub fn get_expiry_ms(&self) -> Option<u64> {
+        (self.cache.is_some() && !self.is_fetching()).then_some(self.active_ms + CACHE_LINGER_MS)
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.socket.has_output() || self.cache.as_ref().is_some_and(CacheConnection::has_output)
+    }
+
+    pub fn flush_output(&mut self, transport: &mut Transport) {
+        self.socket.flush_output(transport, self.is_fetching());
+        if let Some(cache) = &mut self.cache {
+            cache.flush_output(transport);
         }
     }
 
@@ -73,8 +120,29 @@ impl FollowerConnection {
             delegation: request.delegation,
             progress: (request.position, usize::MAX),
             deadline_ms: None,
+            unsent_request: Some(request.into()),
         });
-        self.socket.send_frame(&ClientFrame::Fetch(request.into()));
+        self.send_request();
+    }
+
+    fn send_request(&mut self) {
+        let identity = self.cache.as_ref().map(|cache| cache.identity);
+        if identity != Some(None)
+            && let Some(mut request) = self
+                .fetch
+                .as_mut()
+                .and_then(|fetch| fetch.unsent_request.take())
+        {
+            request.cache = identity.flatten();
+            self.socket.send_frame(&ClientFrame::Fetch(request));
+        }
+    }
+
+    fn receive_frame(&mut self) -> Result<Option<ServerFrame>, SyncError> {
+        match &mut self.cache {
+            Some(cache) => cache.receive_frame(&mut self.socket),
+            None => self.socket.receive_frame(),
+        }
     }
 
     pub fn receive_entries(
@@ -85,8 +153,15 @@ impl FollowerConnection {
         let now_ms = transport.now_ms;
         self.socket.check_keepalive(transport);
         self.socket.get_silence_error().map_or(Ok(()), Err)?;
+        if let Some(cache) = &mut self.cache {
+            cache.exchange_blocks(transport, &mut self.socket)?;
+            self.send_request();
+        }
+        if self.is_fetching() {
+            self.active_ms = now_ms;
+        }
         while !inbox.is_full()
-            && let Some(frame) = self.socket.receive_frame()?
+            && let Some(frame) = self.receive_frame()?
         {
             inbox.add_frame(frame)?;
         }
@@ -100,7 +175,8 @@ impl FollowerConnection {
             return Ok(());
         };
         let stall_ms = now_ms + STALL_TIMEOUT_FACTOR * self.socket.get_timeout_ms();
-        if inbox.is_full() && !inbox.blobs.is_finished() {
+        let is_waiting_for_cache = self.cache.as_ref().is_some_and(CacheConnection::is_waiting);
+        if is_waiting_for_cache || (inbox.is_full() && !inbox.blobs.is_finished()) {
             // No commit follows this turn, so the next one need not start at once.
             fetch.deadline_ms = Some(stall_ms);
         } else if progress != fetch.progress || inbox.is_full() {
@@ -122,6 +198,13 @@ impl FollowerConnection {
             .filter(|_| self.is_fetching());
         fetch_deadline_ms
             .min(connect_deadline_ms.unwrap_or(u64::MAX))
+            .min(self.get_expiry_ms().unwrap_or(u64::MAX))
+            .min(
+                self.cache
+                    .as_ref()
+                    .and_then(CacheConnection::get_deadline_ms)
+                    .unwrap_or(u64::MAX),
+            )
             .min(self.socket.get_deadline_ms(now_ms))
     }
 }

@@ -1,6 +1,8 @@
 //! The client state machine: one-shot and live sync of one replica of one thread.
 
 mod blobs;
+mod cache;
+mod cache_speed;
 mod dialer;
 mod error;
 mod first_session;
@@ -32,6 +34,7 @@ use cdg_wire::{
 
 pub use self::blobs::download_blob;
 use self::blobs::{BlobDownload, BlobResults};
+use self::cache::CacheConnection;
 use self::dialer::{Dialer, Failure, Relocation};
 pub use self::error::{Cause, SyncError};
 use self::first_session::FirstSession;
@@ -53,7 +56,7 @@ pub use self::sync_state::SyncState;
 const SESSION_LINGER_MS: u64 = 5000;
 
 /// Chosen by the client, and never reused. Beside the socket of its session, a client may have one to
-/// a follower and a few probes.
+/// a follower, one to a cache and a few probes.
 pub type SocketId = u64;
 
 /// How much of the log a sync waits for.
@@ -135,6 +138,8 @@ pub struct SyncStatus {
     /// Whether the host of the last session accepts uploads from this user.
     pub has_write_role: bool,
     pub last_error: Option<SyncError>,
+    /// Why the cache last failed. Downloads then came from the nodes.
+    pub cache_error: Option<SyncError>,
     pub uploaded_count: u64,
     pub downloaded_count: u64,
     pub bytes_sent: u64,
@@ -280,6 +285,11 @@ impl SyncClient {
             .add_request(now_ms, timeout, goal, self.get_status())
     }
 
+    /// Makes large downloads use the cache at `address`, a `host:port`.
+    pub fn set_cache(&mut self, address: String) {
+        self.transport.cache_address = Some(address);
+    }
+
     /// Lets the store move to a cluster other than its own, which then receives all its deltas.
     pub fn adopt_cluster(&mut self) {
         self.may_adopt_cluster = true;
@@ -342,6 +352,8 @@ impl SyncClient {
     pub fn handle_connected(&mut self, socket: SocketId) {
         if let Some(socket) = self.find_socket(socket) {
             socket.handle_connected();
+        } else if let Some(cache) = self.find_cache(socket) {
+            cache.is_connected = true;
         }
     }
 
@@ -349,6 +361,8 @@ impl SyncClient {
         self.status.bytes_received += bytes.len() as u64;
         if let Some(socket) = self.find_socket(socket) {
             socket.handle_bytes(bytes);
+        } else if let Some(cache) = self.find_cache(socket) {
+            cache.handle_bytes(bytes);
         }
     }
 
@@ -356,6 +370,8 @@ impl SyncClient {
     pub fn handle_closed(&mut self, socket: SocketId, error: SyncError) {
         if let Some(socket) = self.find_socket(socket) {
             socket.handle_closed(error);
+        } else if let Some(cache) = self.find_cache(socket) {
+            cache.handle_closed(&error);
         }
     }
 
@@ -365,6 +381,11 @@ impl SyncClient {
         if let Some(session) = &mut self.session {
             session.socket.link = get_status(session.socket.id);
         }
+    }
+
+    fn find_cache(&mut self, id: SocketId) -> Option<&mut CacheConnection> {
+        let follower = self.session.as_mut()?.follower.as_mut()?;
+        follower.cache.as_mut().filter(|cache| cache.id == id)
     }
 
     fn find_socket(&mut self, id: SocketId) -> Option<&mut Socket> {
@@ -513,6 +534,7 @@ impl SyncClient {
             bytes_sent: self.transport.bytes_sent,
             upload_progress_count: self.transport.upload_progress_count,
             last_error: self.get_last_error(),
+            cache_error: (self.transport.cache_failure.as_ref()).map(|(error, _)| error.clone()),
             ..self.status.clone()
         }
     }

@@ -6,6 +6,7 @@ use cdg_wire::timeline::is_other_restore;
 use cdg_wire::{
     BlobRedaction, ClientFrame, ClusterIdentity, Delegation, Delivery, ExpectedCluster,
     FailoverHint, FetchRequest, OpenRequest, Refusal, ServerFrame, SessionInfo, ThreadName,
+    Version,
 };
 
 use super::blobs::{BlobPipeline, BlobResults, RedactionCheck, Transfers};
@@ -24,6 +25,11 @@ use super::{Cause, ReplicaStore, SyncError, SyncStatus};
 const RELOCATION_TIMEOUT_MS: u64 = 250;
 /// A more distant client uploads through the relay, because a handshake would cost it more.
 const MAX_RELOCATION_ROUND_TRIP_MS: u64 = 75;
+/// How long a cache that has failed is not used.
+const CACHE_RETRY_DELAY_MS: u64 = 30_000;
+/// The host ends a fetch through a cache if a redaction changes its blocks. After this many failures,
+/// the session does without its cache.
+const MAX_CACHED_FETCH_FAILURE_COUNT: u32 = 3;
 
 pub struct Session {
     /// Uploads wait until then.
@@ -52,6 +58,9 @@ pub struct Session {
     delivery: Delivery,
     /// The number of the host's latest delegation.
     delegation_number: u64,
+    /// What the host was told.
+    has_cache: bool,
+    cached_fetch_failure_count: u32,
     lease: LeaseState,
     is_subscribed: bool,
     sent_state_hash: Option<ClientFrame>,
@@ -90,6 +99,8 @@ impl Session {
             failover_hint: FailoverHint::default(),
             delivery: Delivery::Whole,
             delegation_number: 0,
+            has_cache: false,
+            cached_fetch_failure_count: 0,
             lease: LeaseState::default(),
             is_subscribed: false,
             sent_state_hash: None,
@@ -149,6 +160,7 @@ impl Session {
         if !has_lease && self.lease.is_holder_advancing {
             transport.progress_ms = now_ms;
         }
+        self.announce_cache(transport);
         let may_download = has_lease && !self.inbox.is_blocked();
         let has_skipped = self.is_open
             && std::mem::take(&mut self.lease.is_store_ahead)
@@ -359,6 +371,7 @@ impl Session {
                 } => {
                     self.delegation_number = number;
                     let address = match self.socket.is_only_route {
+                        _ if self.select_cache(transport).is_some() => String::new(),
                         true => select_entry_point(
                             &transport.configured_servers,
                             &self.socket.address,
@@ -497,6 +510,20 @@ impl Session {
             .is_some_and(FollowerConnection::is_fetching)
     }
 
+    fn select_cache<'a>(&self, transport: &'a Transport) -> Option<&'a String> {
+        transport.get_usable_cache().filter(|_| {
+            self.socket.version >= Version::V4
+                && self.cached_fetch_failure_count < MAX_CACHED_FETCH_FAILURE_COUNT
+        })
+    }
+
+    fn announce_cache(&mut self, transport: &Transport) {
+        let has_cache = self.is_open && self.select_cache(transport).is_some();
+        if std::mem::replace(&mut self.has_cache, has_cache) != has_cache {
+            self.socket.send_frame(&ClientFrame::SetCache(has_cache));
+        }
+    }
+
     fn start_delegation(
         &mut self,
         transport: &mut Transport,
@@ -512,21 +539,21 @@ impl Session {
         if address.is_empty() || self.unreachable_addresses.contains(&address) {
             address.clone_from(&self.socket.address);
         }
-        if self
-            .follower
-            .as_ref()
-            .is_some_and(|follower| follower.socket.address != address)
-        {
+        let cache = self.select_cache(transport).cloned();
+        if self.follower.as_ref().is_some_and(|follower| {
+            follower.socket.address != address || follower.cache.is_some() != cache.is_some()
+        }) {
             self.close_follower(transport);
         }
-        let follower = self
-            .follower
-            .get_or_insert_with(|| FollowerConnection::connect(transport, address, &self.socket));
+        let follower = self.follower.get_or_insert_with(|| {
+            FollowerConnection::connect(transport, address, &self.socket, cache)
+        });
         follower.start_fetch(FetchRequest {
             thread: self.thread.clone(),
             delegation,
             delivery: self.delivery,
             position: self.inbox.get_position(),
+            cache: None,
         });
     }
 
@@ -542,10 +569,22 @@ impl Session {
         }
         let was_fetching = follower.is_fetching();
         let result = follower.receive_entries(transport, &mut self.inbox);
+        let is_expired =
+            (follower.get_expiry_ms()).is_some_and(|expiry_ms| expiry_ms <= transport.now_ms);
         if was_fetching && (result.is_err() || !follower.is_fetching()) {
-            self.send_resume(result.is_err());
+            let is_cached = follower.cache.is_some();
+            match &result {
+                Err(error) if follower.has_failed_cache() => {
+                    transport.cache_failure =
+                        Some((error.clone(), transport.now_ms + CACHE_RETRY_DELAY_MS))
+                }
+                Err(_) => self.cached_fetch_failure_count += u32::from(is_cached),
+                Ok(()) => self.cached_fetch_failure_count *= u32::from(!is_cached),
+            }
+            self.announce_cache(transport);
+            self.send_resume(result.is_err() && !is_cached);
         }
-        if result.is_err() {
+        if result.is_err() || is_expired {
             self.close_follower(transport);
         }
     }
@@ -560,7 +599,7 @@ impl Session {
 
     pub fn close_follower(&mut self, transport: &mut Transport) {
         if let Some(follower) = self.follower.take() {
-            follower.socket.close(transport);
+            follower.close(transport);
         }
     }
 
@@ -588,9 +627,7 @@ impl Session {
                 || self.blobs.is_waiting_for_node(),
         );
         if let Some(follower) = &mut self.follower {
-            follower
-                .socket
-                .flush_output(transport, follower.is_fetching());
+            follower.flush_output(transport);
         }
     }
 
@@ -599,7 +636,7 @@ impl Session {
             || self
                 .follower
                 .as_ref()
-                .is_some_and(|follower| follower.socket.has_output())
+                .is_some_and(FollowerConnection::has_output)
     }
 
     /// Returns whether another connection could take over without repeating any work.

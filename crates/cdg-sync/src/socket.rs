@@ -29,6 +29,9 @@ pub struct Transport {
     pub now_ms: u64,
     pub token: String,
     pub configured_servers: Vec<String>,
+    pub cache_address: Option<String>,
+    /// The cache's last failure, and the time until which it is not used.
+    pub cache_failure: Option<(SyncError, u64)>,
     pub outputs: VecDeque<ClientOutput>,
     pub bytes_sent: u64,
     /// The last time that any transfer advanced. Handshakes, pongs and refusals do not count.
@@ -47,6 +50,8 @@ impl Transport {
             now_ms: 0,
             token,
             configured_servers: Vec::new(),
+            cache_address: None,
+            cache_failure: None,
             outputs: VecDeque::new(),
             bytes_sent: 0,
             progress_ms: 0,
@@ -55,6 +60,26 @@ impl Transport {
             last_socket: 0,
             random_state: seed,
         }
+    }
+
+    /// Starts to connect.
+    pub fn open_socket(&mut self, address: String) -> SocketId {
+        self.last_socket += 1;
+        let socket = self.last_socket;
+        self.outputs
+            .push_back(ClientOutput::Connect { socket, address });
+        socket
+    }
+
+    /// Returns the address of the cache, unless that has recently failed.
+    pub fn get_usable_cache(&self) -> Option<&String> {
+        let retry_ms = self
+            .cache_failure
+            .as_ref()
+            .map_or(0, |(_, retry_ms)| *retry_ms);
+        self.cache_address
+            .as_ref()
+            .filter(|_| retry_ms <= self.now_ms)
     }
 
     pub fn record_upload_progress(&mut self) {
@@ -167,12 +192,7 @@ pub struct Socket {
 impl Socket {
     /// Starts to connect, and queues the Hello frame.
     pub fn connect(transport: &mut Transport, address: String) -> Self {
-        transport.last_socket += 1;
-        let id = transport.last_socket;
-        transport.outputs.push_back(ClientOutput::Connect {
-            socket: id,
-            address: address.clone(),
-        });
+        let id = transport.open_socket(address.clone());
         Self::start_protocol(transport, id, address)
     }
 
@@ -276,7 +296,7 @@ impl Socket {
         // After an outage, TCP can take as long again to retransmit. Other replicas' edits arrive
         // meanwhile, so they do not show that the host receives this client's frames.
         self.has_new_input |= !(self.is_busy && matches!(frame, ServerFrame::Runs { .. }));
-        self.has_progress |= matches!(frame, Item { .. } | Piece { .. });
+        self.has_progress |= matches!(frame, Item { .. } | Piece { .. } | ServerFrame::Block(_));
         self.has_progress_report |= matches!(frame, Progress);
         match frame {
             Pong | Progress => {}
@@ -318,13 +338,20 @@ impl Socket {
     /// fast as the client consumes frames.
     pub fn receive_frame(&mut self) -> Result<Option<ServerFrame>, SyncError> {
         loop {
-            match self.frames.pop_front() {
+            match self.take_frame()? {
                 Some(ServerFrame::CreditRequest(byte_count)) => {
                     self.send_frame(&ClientFrame::Credit(byte_count))
                 }
-                Some(frame) => return Ok(Some(frame)),
-                None => return self.error.clone().map_or(Ok(None), Err),
+                frame => return Ok(frame),
             }
+        }
+    }
+
+    /// As [`Self::receive_frame`], but the caller answers credit requests.
+    pub fn take_frame(&mut self) -> Result<Option<ServerFrame>, SyncError> {
+        match self.frames.pop_front() {
+            None => self.error.clone().map_or(Ok(None), Err),
+            frame => Ok(frame),
         }
     }
 

@@ -6,6 +6,7 @@ use cdg_delta::limits::check_limit;
 use cdg_delta::{DecodeError, StreamDecoder, StreamEncoder};
 use cdg_graph::ActorId;
 
+use crate::blocks::{BlockId, CacheIdentity};
 use crate::framing::{
     read_bool, read_shared_bytes, read_thread_name, take_frame, write_frame_head, write_list,
     write_str,
@@ -46,6 +47,9 @@ mod tag {
     pub const TRANSCRIPT_BACKFILL: u8 = 19;
     pub const SET_DELIVERY: u8 = 20;
     pub const READ_DELTAS: u8 = 21;
+    pub const SET_CACHE: u8 = 80;
+    pub const FETCH_WITH_CACHE: u8 = 81;
+    pub const READ_BLOCK: u8 = 82;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,6 +109,11 @@ pub enum ClientFrame {
     Progress,
     /// Asks another node for a download that the host has delegated. It replaces an earlier fetch.
     Fetch(Box<FetchRequest>),
+    /// Says whether the client has a cache, so that the host delegates its large downloads to itself.
+    /// Version 4.
+    SetCache(bool),
+    /// Asks for a block that this connection was referred to, and for which it has given no credit.
+    ReadBlock(BlockId),
     /// Reports what the client got from elsewhere, and ends the delegation `delegation_number`.
     Resume {
         position: Box<DownloadPosition>,
@@ -146,6 +155,8 @@ pub struct FetchRequest {
     pub delegation: Delegation,
     pub delivery: Delivery,
     pub position: DownloadPosition,
+    /// With a cache, the host serves the fetch, and sends references to blocks. Version 4.
+    pub cache: Option<CacheIdentity>,
 }
 
 /// A state hash, to be compared with those of other replicas.
@@ -261,12 +272,17 @@ impl ClientEncoder {
             ClientFrame::Ping => output.push(tag::PING),
             ClientFrame::Progress => output.push(tag::PROGRESS),
             ClientFrame::Fetch(request) => {
-                output.push(tag::FETCH);
+                output.push(request.cache.map_or(tag::FETCH, |_| tag::FETCH_WITH_CACHE));
                 write_str(output, request.thread.as_str());
                 request.delegation.encode(output);
                 output.push(request.delivery as u8);
                 request.position.encode(output);
+                request.cache.iter().for_each(|cache| cache.encode(output));
             }
+            ClientFrame::SetCache(has_cache) => {
+                output.extend([tag::SET_CACHE, (*has_cache).into()])
+            }
+            ClientFrame::ReadBlock(id) => output.extend([tag::READ_BLOCK].into_iter().chain(id.0)),
             ClientFrame::Resume {
                 position,
                 delegation_number,
@@ -443,12 +459,19 @@ impl ServerDecoder {
             },
             tag::PING => ClientFrame::Ping,
             tag::PROGRESS => ClientFrame::Progress,
-            tag::FETCH => ClientFrame::Fetch(Box::new(FetchRequest {
-                thread: read_thread_name(reader)?,
-                delegation: Delegation::decode(reader)?,
-                delivery: Delivery::decode(reader)?,
-                position: DownloadPosition::decode(reader)?,
-            })),
+            tag @ (tag::FETCH | tag::FETCH_WITH_CACHE) => {
+                ClientFrame::Fetch(Box::new(FetchRequest {
+                    thread: read_thread_name(reader)?,
+                    delegation: Delegation::decode(reader)?,
+                    delivery: Delivery::decode(reader)?,
+                    position: DownloadPosition::decode(reader)?,
+                    cache: (tag == tag::FETCH_WITH_CACHE)
+                        .then(|| CacheIdentity::decode(reader))
+                        .transpose()?,
+                }))
+            }
+            tag::SET_CACHE => ClientFrame::SetCache(read_bool(reader)?),
+            tag::READ_BLOCK => ClientFrame::ReadBlock(BlockId(reader.read_array()?)),
             tag::RESUME => ClientFrame::Resume {
                 position: DownloadPosition::decode(reader)?.into(),
                 delegation_number: reader.read_varint()?,

@@ -13,6 +13,8 @@
 
 mod access;
 pub mod blobs;
+pub mod blocks;
+pub mod cache_frame;
 mod client_frame;
 mod cluster;
 mod cursor;

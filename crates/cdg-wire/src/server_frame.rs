@@ -10,6 +10,7 @@ use bytes::{Bytes, BytesMut};
 use cdg_delta::binary::{Reader, write_signed, write_varint};
 use cdg_delta::{DecodeError, Run, StreamDecoder, StreamEncoder};
 
+use crate::blocks::{BlockReference, SealedBlock};
 use crate::framing::{
     read_bool, read_shared_bytes, take_frame, write_frame_head, write_list, write_str,
 };
@@ -57,6 +58,8 @@ mod tag {
     pub const READ_FINISHED: u8 = 21;
     pub const MISSING_TRANSCRIPTS: u8 = 22;
     pub const RESTORATIONS: u8 = 23;
+    pub const BLOCK_REFERENCE: u8 = 80;
+    pub const BLOCK: u8 = 81;
 }
 
 /// How a client should reconnect if its host fails.
@@ -122,6 +125,11 @@ pub enum ServerFrame {
         start: PartialItem,
         bytes: Bytes,
     },
+    /// The payload of the next frame is empty, and stands for the plaintext of this block. Only a fetch
+    /// with a cache gets it.
+    BlockReference(Box<BlockReference>),
+    /// Answers [`super::ClientFrame::ReadBlock`].
+    Block(Box<SealedBlock>),
     /// The entries up to this offset have no further transcript parts.
     TranscriptOffset(u64),
     /// Ends the answer to [`super::ClientFrame::ReadDeltas`].
@@ -301,6 +309,14 @@ impl ServerEncoder {
                 output.extend([tag::PIECE, *stream as u8]);
                 start.encode(output);
                 return Some(bytes);
+            }
+            ServerFrame::BlockReference(reference) => {
+                output.push(tag::BLOCK_REFERENCE);
+                reference.encode(output);
+            }
+            ServerFrame::Block(block) => {
+                output.push(tag::BLOCK);
+                return Some(block.get_ciphertext());
             }
             ServerFrame::PieceStored { byte_count } => {
                 output.push(tag::PIECE_STORED);
@@ -483,6 +499,12 @@ impl ClientDecoder {
                 start: PartialItem::decode(reader)?,
                 bytes: read_shared_bytes(reader, bytes),
             },
+            tag::BLOCK_REFERENCE => {
+                ServerFrame::BlockReference(BlockReference::decode(reader)?.into())
+            }
+            tag::BLOCK => ServerFrame::Block(
+                SealedBlock::from_ciphertext(read_shared_bytes(reader, bytes)).into(),
+            ),
             tag::PIECE_STORED => ServerFrame::PieceStored {
                 byte_count: reader.read_u32()?,
             },

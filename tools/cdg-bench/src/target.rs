@@ -74,7 +74,13 @@ impl TargetArguments {
                 token: config.token.clone(),
                 environment: std::env::vars()
                     .filter(|(name, _)| {
-                        ["CDG_CA_FILE", "CDG_PLAINTEXT", "CDG_ADDRESS_MAP"].contains(&name.as_str())
+                        [
+                            "CDG_CA_FILE",
+                            "CDG_PLAINTEXT",
+                            "CDG_ADDRESS_MAP",
+                            "CDG_CACHE",
+                        ]
+                        .contains(&name.as_str())
                     })
                     .collect(),
             };

@@ -24,6 +24,8 @@ pub struct ServerConfig {
     pub proxy: Option<String>,
     /// The comma-separated hosts, domains and networks for which `proxy` is not used.
     pub no_proxy: String,
+    /// The `host:port` of a `cdg cache`, for large downloads.
+    pub cache: Option<String>,
 }
 
 impl ServerConfig {
@@ -86,7 +88,8 @@ impl ServerConfig {
         }
     }
 
-    /// Reads `CDG_CA_FILE`, `CDG_ADDRESS_MAP`, `CDG_PLAINTEXT`, `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY`.
+    /// Reads `CDG_CA_FILE`, `CDG_ADDRESS_MAP`, `CDG_PLAINTEXT`, `CDG_CACHE`, `HTTPS_PROXY`,
+    /// `ALL_PROXY` and `NO_PROXY`.
     pub fn apply_environment(self) -> Result<Self, SyncError> {
         let mut config = self;
         config.ca_file = env::var_os("CDG_CA_FILE")
@@ -100,6 +103,9 @@ impl ServerConfig {
                 .into_iter()
                 .find(|value| !value.is_empty())
         };
+        config.cache = Some(read_variable("CDG_CACHE"))
+            .filter(|address| !address.is_empty())
+            .or(config.cache);
         config.proxy = read_first(["HTTPS_PROXY", "https_proxy"])
             .or_else(|| read_first(["ALL_PROXY", "all_proxy"]));
         config.no_proxy = read_first(["NO_PROXY", "no_proxy"]).unwrap_or_default();
@@ -124,9 +130,10 @@ impl ServerConfig {
             is_plaintext,
             proxy,
             no_proxy,
+            cache,
         } = self;
         let ca_time = (ca_file.as_ref()).and_then(|path| path.metadata().ok()?.modified().ok());
-        let route = (servers, address_map, proxy, no_proxy);
+        let route = (servers, address_map, proxy, no_proxy, cache);
         BlobId::compute(format!("{:?}", (route, token, ca_file, ca_time, is_plaintext)).as_bytes())
     }
 

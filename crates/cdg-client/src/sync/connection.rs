@@ -119,13 +119,15 @@ impl Connection {
         let mut index = 0;
         while let Some(attempt) = self.attempts.get_mut(index) {
             let was_ready = attempt.layers.is_ready();
-            let result = attempt.check_connection().and_then(|()| {
-                if !std::mem::replace(&mut self.has_reported_connection, true) {
-                    report(SocketEvent::Connected);
-                }
-                ignore_would_block(attempt.read_input(buffer, self.is_read_closed, report))?;
-                attempt.write_output(&mut self.payload)
-            });
+            let result = attempt
+                .check_connection(self.endpoint.is_cache())
+                .and_then(|()| {
+                    if !std::mem::replace(&mut self.has_reported_connection, true) {
+                        report(SocketEvent::Connected);
+                    }
+                    ignore_would_block(attempt.read_input(buffer, self.is_read_closed, report))?;
+                    attempt.write_output(&mut self.payload)
+                });
             if !was_ready && attempt.layers.is_ready() {
                 prefer_address(self.endpoint.get_name(attempt.route), attempt.address);
                 self.attempts = vec![self.attempts.swap_remove(index)];
@@ -202,14 +204,18 @@ fn describe_error(error: &io::Error) -> String {
 
 impl Attempt {
     /// Fails with [`ErrorKind::WouldBlock`] while TCP is connecting.
-    fn check_connection(&mut self) -> io::Result<()> {
+    fn check_connection(&mut self, is_cache: bool) -> io::Result<()> {
         if !self.is_connected {
             self.stream.take_error()?.map_or(Ok(()), Err)?;
             self.stream.peer_addr().or(Err(ErrorKind::WouldBlock))?;
             self.stream.set_nodelay(true)?;
-            // Some sandboxes lack the option, which only lowers latency.
-            #[cfg(target_os = "linux")]
-            let _ = socket2::SockRef::from(&self.stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+            // The blocks for a cache must keep leaving while this thread is in the store.
+            if !is_cache {
+                // Some sandboxes lack the option, which only lowers latency.
+                #[cfg(target_os = "linux")]
+                let _ =
+                    socket2::SockRef::from(&self.stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+            }
             self.is_connected = true;
         }
         Ok(())

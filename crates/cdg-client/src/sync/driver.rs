@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use super::cluster_check::ClusterCheck;
 use super::connection::SocketEvent;
+use super::endpoint::check_address;
 use super::network::Network;
 use super::restore_check::RestoreCheck;
 use super::{
@@ -79,6 +80,10 @@ impl SyncDriver {
             thread,
             rand::random(),
         ));
+        if let Some(address) = &config.cache {
+            check_address(address)?;
+            client.set_cache(address.clone());
+        }
         let restore_check = RestoreCheck::new(config.clone());
         let network = Network::new(config.clone())?;
         let (waker, shared) = (network.get_waker(), Arc::<Mutex<SharedState>>::default());
@@ -353,6 +358,11 @@ impl Worker {
             && status.bytes_received != previous.bytes_received
         {
             self.restore_check.start_check(timeline, known_timeline);
+        }
+        if let Some(error) =
+            (status.cache_error.as_ref()).filter(|_| status.cache_error != previous.cache_error)
+        {
+            tracing::warn!(%error, "downloading from the nodes");
         }
         if let Some(error) = status
             .last_error

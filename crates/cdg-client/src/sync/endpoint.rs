@@ -4,6 +4,7 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use cdg_wire::cache_frame::CACHE_SCHEME;
 use cdg_wire::split_token;
 use hyper_util::client::proxy::matcher::Matcher;
 use rustls::pki_types::ServerName;
@@ -48,6 +49,16 @@ impl Endpoint {
         tls: &mut TlsConfigs,
         address: &str,
     ) -> Result<Self, SyncError> {
+        if let Some(name) = address.strip_prefix(CACHE_SCHEME) {
+            return Ok(Self {
+                address: address.to_owned(),
+                name: name.to_owned(),
+                server_name: parse_host(name)?,
+                proxy: None,
+                ingress: None,
+                node_tls: None,
+            });
+        }
         let (name, websocket_uri) = match address.strip_prefix("https://") {
             Some(location) => parse_ingress(location)
                 .map(|(name, uri)| (name, Some(uri)))
@@ -83,6 +94,10 @@ impl Endpoint {
             ingress,
             node_tls: node_tls.transpose()?,
         })
+    }
+
+    pub fn is_cache(&self) -> bool {
+        self.address.starts_with(CACHE_SCHEME)
     }
 
     pub fn list_routes(&self) -> &'static [Route] {
@@ -125,6 +140,7 @@ impl Endpoint {
         }
         match &self.node_tls {
             Some(config) => layers.push(create_tls(config, &self.server_name, true)?),
+            None if self.is_cache() => layers.push(Box::new(Preamble::new_cache_greeting())),
             None if layers.is_empty() => layers.push(Box::new(Preamble::new_greeting())),
             None => {}
         }
@@ -185,6 +201,11 @@ fn find_proxy(
         authorization: authorization.map(str::to_owned),
         tls: tls_config.transpose()?.map(|config| (config, server_name)),
     }))
+}
+
+/// Fails unless `name` is a `host:port`.
+pub(super) fn check_address(name: &str) -> Result<(), SyncError> {
+    parse_host(name).map(drop)
 }
 
 /// Returns the host of `name`, which is a `host:port`.

@@ -4,6 +4,7 @@
 //! direct       TCP [[TLS] CONNECT] TLS
 //! ingress      TCP [[TLS] CONNECT] TLS WebSocket [TLS]
 //! plaintext    TCP greeting
+//! cache        TCP greeting
 //! ```
 //!
 //! No application byte, and so no token, is sent until the top layer has shown that the other end
@@ -12,6 +13,7 @@
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 
 use bytes::{Buf, Bytes, BytesMut};
+use cdg_wire::cache_frame::{CACHE_GREETING, CACHE_GREETING_REPLY};
 use cdg_wire::negotiation::{GREETING, GREETING_REPLY, PROTOCOL_NAME};
 use rustls::{AlertDescription, ClientConnection};
 use tungstenite::handshake::MidHandshake;
@@ -95,10 +97,20 @@ impl Preamble {
         Self {
             request: GREETING.to_vec(),
             reply: Some(Vec::new()),
-            parse_reply: |reply| match reply {
-                _ if reply.starts_with(GREETING_REPLY) => Ok(Some(GREETING_REPLY.len())),
-                _ if GREETING_REPLY.starts_with(reply) => Ok(None),
-                _ => Err(create_protocol_error()),
+            parse_reply: |reply| {
+                match_reply(reply, GREETING_REPLY).ok_or_else(create_protocol_error)
+            },
+        }
+    }
+
+    pub fn new_cache_greeting() -> Self {
+        Self {
+            request: CACHE_GREETING.to_vec(),
+            reply: Some(Vec::new()),
+            parse_reply: |reply| {
+                match_reply(reply, CACHE_GREETING_REPLY).ok_or_else(|| {
+                    io::Error::other("the server is not a cdg cache of this version")
+                })
             },
         }
     }
@@ -114,6 +126,14 @@ impl Preamble {
             reply: Some(Vec::new()),
             parse_reply: parse_proxy_response,
         }
+    }
+}
+
+/// Returns the length of `expected` once `reply` has all of it, and `None` if they differ.
+fn match_reply(reply: &[u8], expected: &[u8]) -> Option<Option<usize>> {
+    match reply.starts_with(expected) {
+        true => Some(Some(expected.len())),
+        false => expected.starts_with(reply).then_some(None),
     }
 }
 

@@ -30,9 +30,9 @@ impl Distributor {
         match change {
             LogChange::Appended(committed) => self.broadcast_entry(context, threads, id, committed),
             LogChange::Joined(offsets) => self.cache.remove_small_entries(id, offsets),
-            LogChange::Unloaded => self.cache.remove_thread(id),
+            LogChange::Unloaded => self.remove_cached_values(id),
             LogChange::ContentReplaced => {
-                self.cache.remove_thread(id);
+                self.remove_cached_values(id);
                 for connection in threads
                     .get(id)
                     .into_iter()
@@ -62,6 +62,11 @@ impl Distributor {
                 }
             }
         }
+    }
+
+    fn remove_cached_values(&mut self, id: ThreadId) {
+        self.cache.remove_thread(id);
+        self.tracker.remove_thread(id);
     }
 
     /// Sends a new entry to the subscribers at the end of the log, and schedules the other subscribers.

@@ -8,7 +8,9 @@ use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cdg_wire::blocks::{BlockKey, SealedBlock};
 
+use super::block_tracker::BlockLocation;
 use crate::ThreadId;
 use crate::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry, ItemNumber, is_joinable};
 use crate::log_reader::LogReader;
@@ -27,12 +29,15 @@ pub(crate) enum CacheKey {
         start: usize,
         end: usize,
     },
+    /// An encrypted block, for the clients' caches.
+    Sealed(BlockLocation),
 }
 
 #[derive(Clone)]
 pub(crate) enum CacheValue {
     Entry(Arc<Entry>),
     Block(CacheKey, Bytes),
+    Sealed(BlockLocation, SealedBlock, BlockKey),
 }
 
 impl CacheValue {
@@ -40,6 +45,7 @@ impl CacheValue {
         match self {
             Self::Entry(entry) => CacheKey::Entry(entry.end.offset - 1),
             Self::Block(key, _) => *key,
+            Self::Sealed(location, ..) => CacheKey::Sealed(*location),
         }
     }
 
@@ -47,6 +53,7 @@ impl CacheValue {
         match self {
             Self::Entry(entry) => entry.get_memory_bytes(),
             Self::Block(_, bytes) => bytes.len() + ENTRY_OVERHEAD_BYTES,
+            Self::Sealed(_, block, _) => block.get_ciphertext().len() + ENTRY_OVERHEAD_BYTES,
         }
     }
 }
@@ -94,6 +101,10 @@ impl Cache {
             (CacheValue::Block(_, bytes), _) => Some(bytes),
             _ => None,
         }
+    }
+
+    pub fn get_value(&self, thread: ThreadId, key: CacheKey) -> Option<&CacheValue> {
+        self.values.get(&(thread, key)).map(|(value, _)| value)
     }
 
     pub fn insert_value(&mut self, thread: ThreadId, value: CacheValue) {
@@ -145,36 +156,37 @@ impl Cache {
     }
 }
 
-/// Reads the value of `key`, and the following entries up to `max_bytes`. Returns nothing if the
+/// Reads the entry at `offset`, and the following entries up to `max_bytes`. Returns nothing if the
 /// applied log lacks it.
-pub(super) fn read_values(
+pub(super) fn read_entry_values(
     log: &mut LogReader<'_>,
-    key: CacheKey,
+    offset: u64,
     max_bytes: usize,
 ) -> Result<Vec<CacheValue>, ReadError> {
-    let offset = match key {
-        CacheKey::Entry(offset) => offset,
-        CacheKey::Block { number, start, end } => {
-            let bytes = log.read_pieces(number, start..end)?;
-            return Ok(Vec::from_iter(
-                bytes.map(|bytes| CacheValue::Block(key, bytes)),
-            ));
-        }
-    };
     let (mut values, mut decoded_bytes) = (Vec::new(), 0);
     for mut entry in log.read_entries(offset, max_bytes)? {
         if decoded_bytes > max_bytes {
             break;
         }
-        if !log.redactions.list_pending_ranges(&entry.ranges).is_empty() {
-            let chunk = log.read_chunk(&entry)?;
-            decoded_bytes += chunk.get_decoded_bytes();
-            entry.chunk = (&chunk).into();
-        } else if let Content::Inline(bytes) = &mut entry.chunk.content {
-            // A slice would retain its whole block or write batch, which the cache does not count.
-            *bytes = Bytes::copy_from_slice(bytes);
-        }
+        decoded_bytes += prepare_entry(log, &mut entry)?;
         values.push(CacheValue::Entry(Arc::new(entry)));
     }
     Ok(values)
+}
+
+/// Applies the pending redactions to a stored `entry`. Returns the size that this has decoded.
+pub(super) fn prepare_entry(
+    log: &mut LogReader<'_>,
+    entry: &mut Entry,
+) -> Result<usize, ReadError> {
+    if !log.redactions.list_pending_ranges(&entry.ranges).is_empty() {
+        let chunk = log.read_chunk(entry)?;
+        entry.chunk = (&chunk).into();
+        return Ok(chunk.get_decoded_bytes());
+    }
+    if let Content::Inline(bytes) = &mut entry.chunk.content {
+        // A slice would retain its whole block or write batch, which the cache does not count.
+        *bytes = Bytes::copy_from_slice(bytes);
+    }
+    Ok(0)
 }

@@ -38,6 +38,8 @@ pub struct Credit {
     /// The value of `sent_bytes` when half of the window was last in use.
     busy_bytes: u64,
     is_relayed: bool,
+    /// The payload comes from a cache, so the window only bounds the client's memory.
+    has_fixed_window: bool,
 }
 
 impl Credit {
@@ -53,10 +55,28 @@ impl Credit {
         self.is_relayed
     }
 
+    pub fn is_unused(&self) -> bool {
+        self.sent_bytes == 0
+    }
+
+    /// Call it before the first payload.
+    pub fn set_fixed_window(&mut self) {
+        self.has_fixed_window = true;
+    }
+
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    /// Charges a block that the next frame refers to.
+    pub fn add_referenced_bytes(&mut self, byte_count: usize) {
+        self.sent_bytes += byte_count as u64;
+    }
+
     /// Returns the connection's part of [`CreditPool::active_weight`].
     fn get_weight(&self) -> u64 {
         match self.is_relayed {
-            _ if self.requests.is_empty() => 0,
+            _ if self.requests.is_empty() || self.has_fixed_window => 0,
             true => 1,
             false => RELAYED_PER_DIRECT_COUNT,
         }
@@ -85,6 +105,9 @@ impl CreditPool {
     }
 
     fn get_window_bytes(&self, credit: &Credit) -> u64 {
+        if credit.has_fixed_window {
+            return self.max_window_bytes;
+        }
         let active_count = self.active_weight / RELAYED_PER_DIRECT_COUNT;
         let share_bytes = (self.max_total_bytes / active_count.max(1)).max(self.piece_bytes);
         let initial_bytes = self.piece_bytes / INITIAL_WINDOW_DIVISOR;

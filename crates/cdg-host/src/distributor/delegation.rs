@@ -83,8 +83,12 @@ impl Distributor {
             return;
         }
         let route = &context.shards[thread.shard].route;
-        let addresses = list_sources(route, &self.balancer.members, thread.sessions.len());
-        let index = (source.index.filter(|&index| index <= addresses.len())).unwrap_or_else(|| {
+        let mut addresses = list_sources(route, &self.balancer.members, thread.sessions.len());
+        if source.has_cache {
+            addresses.clear();
+        }
+        let index = source.has_cache.then_some(HOST_INDEX).or(source.index);
+        let index = (index.filter(|&index| index <= addresses.len())).unwrap_or_else(|| {
             self.balancer.assignment_count += 1;
             let indexes = list_assignable_indexes(addresses.len() + 1);
             source.assign_index(
@@ -92,7 +96,7 @@ impl Distributor {
                 context.now_ms,
             )
         });
-        if index == HOST_INDEX && !is_relayed {
+        if index == HOST_INDEX && !is_relayed && !source.has_cache {
             return;
         }
         let delegation = Delegation {
@@ -131,12 +135,9 @@ impl Distributor {
             for stream in [Stream::Entries, Stream::Transcripts] {
                 let mut groups = self.group_downloads_by_source(context, threads, thread, stream);
                 if stream == Stream::Entries {
-                    self.update_transcript_hold(
-                        context,
-                        threads,
-                        thread,
-                        groups.iter().map(Vec::len).sum(),
-                    );
+                    let cached_count = self.count_cached_downloads(threads, thread);
+                    let lagging_count = groups.iter().map(Vec::len).sum::<usize>() + cached_count;
+                    self.update_transcript_hold(context, threads, thread, lagging_count);
                 }
                 if groups.iter().any(|group| !group.is_empty()) {
                     self.balancer.threads.insert(thread);
@@ -180,6 +181,25 @@ impl Distributor {
                 self.schedule_download(threads, connection);
             }
         }
+    }
+
+    /// Counts the thread's sessions that lack files and get them through a cache. A client has two.
+    fn count_cached_downloads(&self, threads: &ThreadTable, id: ThreadId) -> usize {
+        let Some(thread) = threads.get(id) else {
+            return 0;
+        };
+        (thread
+            .sessions
+            .iter()
+            .filter_map(|connection| self.downloads.get(connection)))
+        .filter(|download| {
+            download.source.has_cache
+                && !download
+                    .get_missing_offsets(thread, Stream::Entries)
+                    .is_empty()
+        })
+        .count()
+            * 2
     }
 
     /// Lists, for each source index, the thread's sessions that lack some of `stream`.

@@ -5,9 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cdg_wire::blocks::{BlockId, CacheIdentity};
 use cdg_wire::{Cursor, Delivery, DownloadPosition, FetchRequest, ShardId, Stream};
 
-use super::cache::CacheKey;
+use super::block_tracker::BlockLocation;
+use super::cache::{CacheKey, CacheValue};
 use super::credit::Credit;
 use crate::ThreadId;
 use crate::entry::Entry;
@@ -33,6 +35,16 @@ pub(super) struct OwnRange {
 pub(super) struct ReadResult {
     pub entry: Option<Arc<Entry>>,
     pub block: Option<(CacheKey, Bytes)>,
+    pub sealed: Option<Box<CacheValue>>,
+}
+
+/// A fetch whose client gets blocks from a cache.
+pub(super) struct BlockFetch {
+    pub cache: CacheIdentity,
+    /// The blocks that the client may ask for, each with the credit that confirms it.
+    pub unconfirmed: VecDeque<(u64, BlockId, BlockLocation)>,
+    /// Those that it has asked for.
+    pub requested: VecDeque<(BlockId, BlockLocation)>,
 }
 
 /// The node that serves one session's large downloads.
@@ -47,6 +59,8 @@ pub(super) struct DownloadSource {
     pub delegation_number: u64,
     /// After a failed delegation, the session's own connection carries all its downloads.
     pub has_failed: bool,
+    /// The client fetches from the host, through a cache, so `index` is not used.
+    pub has_cache: bool,
 }
 
 impl DownloadSource {
@@ -91,6 +105,7 @@ pub(super) struct Download {
     pub stalled_shard: Option<ShardId>,
     pub read_result: ReadResult,
     pub source: DownloadSource,
+    pub blocks: Option<Box<BlockFetch>>,
 }
 
 impl Download {
@@ -119,6 +134,7 @@ impl Download {
             stalled_shard: None,
             read_result: ReadResult::default(),
             source: DownloadSource::default(),
+            blocks: None,
         }
     }
 
@@ -155,7 +171,22 @@ impl Download {
         Some(redaction.map_or(next, |&offset| (Stream::Redactions, offset)))
     }
 
+    pub fn get_requested_block(&self) -> Option<(BlockId, BlockLocation)> {
+        self.blocks.as_ref()?.requested.front().copied()
+    }
+
     pub fn start_fetch(&mut self, request: &FetchRequest) {
+        if let Some(cache) = request
+            .cache
+            .filter(|_| self.blocks.is_none() && self.credit.is_unused())
+        {
+            self.credit.set_fixed_window();
+            self.blocks = Some(Box::new(BlockFetch {
+                cache,
+                unconfirmed: VecDeque::new(),
+                requested: VecDeque::new(),
+            }));
+        }
         self.merge_position(&request.position);
         self.delivery = request.delivery;
         (self.requested_offset, self.fetched_transcript_offset) = match request.delegation.stream {

@@ -1,9 +1,10 @@
 //! The start and the end of a session's download, and the frames that control it.
 
+use cdg_wire::blocks::BlockId;
 use cdg_wire::{Delivery, DeltaRanges, DownloadPosition, Refusal};
 
 use super::Distributor;
-use super::download_state::Download;
+use super::download_state::{BlockFetch, Download};
 use super::streams::DownloadContext;
 use crate::ConnectionId;
 use crate::context::Context;
@@ -70,6 +71,13 @@ impl Distributor {
         if let Some(download) = self.downloads.get_mut(&connection) {
             self.credits
                 .confirm_payload(&mut download.credit, byte_count);
+            if let Some(blocks) = &mut download.blocks {
+                while (blocks
+                    .unconfirmed
+                    .pop_front_if(|(end_bytes, ..)| *end_bytes <= byte_count))
+                .is_some()
+                {}
+            }
             self.schedule_download(threads, connection);
         }
     }
@@ -117,6 +125,37 @@ impl Distributor {
         delivery: Delivery,
     ) -> Result<(), Refusal> {
         self.get_download(connection)?.delivery = delivery;
+        self.schedule_download(threads, connection);
+        Ok(())
+    }
+
+    pub fn set_cache(&mut self, connection: ConnectionId, has_cache: bool) -> Result<(), Refusal> {
+        let source = &mut self.get_download(connection)?.source;
+        source.has_cache = has_cache;
+        source.index.take_if(|_| has_cache && !source.has_failed);
+        Ok(())
+    }
+
+    /// Queues a block for a client whose cache has no other source.
+    pub fn request_block(
+        &mut self,
+        threads: &ThreadTable,
+        connection: ConnectionId,
+        id: BlockId,
+    ) -> Result<(), Refusal> {
+        let blocks =
+            (self.downloads.get_mut(&connection)).and_then(|download| download.blocks.as_mut());
+        let queue_block = |blocks: &mut Box<BlockFetch>| {
+            let index = blocks.unconfirmed.iter().position(|block| block.1 == id)?;
+            let (_, id, location) = blocks.unconfirmed.remove(index)?;
+            blocks.requested.push_back((id, location));
+            Some(())
+        };
+        blocks.and_then(queue_block).ok_or_else(|| {
+            Refusal::Invalid(
+                "the connection has no unconfirmed reference to the requested block".into(),
+            )
+        })?;
         self.schedule_download(threads, connection);
         Ok(())
     }

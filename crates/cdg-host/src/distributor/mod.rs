@@ -3,6 +3,8 @@
 //! It never changes a thread. It reads the shard host's threads, and learns of their changes from
 //! `LogChange` events.
 
+mod block_tracker;
+mod blocks;
 mod broadcast;
 mod cache;
 mod credit;
@@ -19,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use cdg_wire::{Cursor, Refusal};
 use rustc_hash::FxHashMap;
 
+use self::block_tracker::BlockTracker;
 use self::cache::{Cache, CacheKey};
 use self::credit::CreditPool;
 use self::delegation::Balancer;
@@ -51,6 +54,7 @@ pub(crate) struct Distributor {
     /// Indexed by shard.
     followers: Vec<FollowerState>,
     cache: Cache,
+    tracker: BlockTracker,
     credits: CreditPool,
     scheduler: DownloadScheduler,
     balancer: Balancer,
@@ -66,6 +70,7 @@ impl Distributor {
                 .map(|_| FollowerState::default())
                 .collect(),
             cache: Cache::new(config.entry_cache_bytes),
+            tracker: BlockTracker::new(config.max_tracked_block_count),
             credits: CreditPool::new(config),
             scheduler: DownloadScheduler::default(),
             balancer: Balancer::default(),
@@ -79,6 +84,7 @@ impl Distributor {
 
     pub fn handle_tick(&mut self, context: &mut Context, threads: &ThreadTable) {
         self.credits.now_ms = context.now_ms;
+        self.tracker.handle_tick(context.now_ms);
         self.balance_downloads(context, threads);
     }
 
@@ -115,6 +121,7 @@ impl Distributor {
             outbox: &mut context.outbox,
             credits: &mut self.credits,
             cache: &self.cache,
+            tracker: &mut self.tracker,
             config: &context.config,
         })
     }

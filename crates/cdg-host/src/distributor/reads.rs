@@ -6,7 +6,8 @@ use std::ops::Range;
 use cdg_wire::{DeltaRanges, ShardId};
 
 use super::Distributor;
-use super::cache::{BLOCK_PIECE_COUNT, CacheKey, CacheValue, read_values};
+use super::blocks::BlockSealer;
+use super::cache::{BLOCK_PIECE_COUNT, CacheKey, CacheValue, read_entry_values};
 use crate::context::Context;
 use crate::jobs::JobClass;
 use crate::shard_host::{Thread, ThreadTable};
@@ -43,7 +44,7 @@ impl Distributor {
         let follower = &mut self.followers[shard as usize];
         follower.applied_count += 1;
         for connection in std::mem::take(&mut follower.stalled_fetches) {
-            self.resume_download(threads, connection, None);
+            self.resume_download(threads, connection, &[]);
         }
     }
 
@@ -109,11 +110,18 @@ impl Distributor {
             true => JobClass::Decode,
             false => JobClass::Read,
         };
-        let content_version = thread.content_version;
+        let (content_version, sealer) = (thread.content_version, BlockSealer::new(&context.config));
         let applied_count = self.followers[thread.shard as usize].applied_count;
         self.jobs
             .push_back(thread.create_job(id, class, move |log| {
-                let result = read_values(log, key, max_bytes);
+                let result = match key {
+                    CacheKey::Entry(offset) => read_entry_values(log, offset, max_bytes),
+                    CacheKey::Block { number, start, end } => (log.read_pieces(number, start..end))
+                        .map(|bytes| {
+                            Vec::from_iter(bytes.map(|bytes| CacheValue::Block(key, bytes)))
+                        }),
+                    CacheKey::Sealed(location) => sealer.read_blocks(log, location),
+                };
                 DownloadJobOutput::Values(CacheRead {
                     thread: id,
                     key,
@@ -149,9 +157,15 @@ impl Distributor {
             }
             result => result,
         };
+        // A read of a block returns its entry first.
+        let value_count = 1 + usize::from(matches!(read.key, CacheKey::Sealed(_)));
         for connection in waiters {
             match &result {
-                Ok(values) => self.resume_download(threads, connection, values.first().cloned()),
+                Ok(values) => self.resume_download(
+                    threads,
+                    connection,
+                    &values[..value_count.min(values.len())],
+                ),
                 Err(error) => context.refuse_connection(connection, error.clone().into()),
             }
         }
@@ -160,20 +174,24 @@ impl Distributor {
         }
     }
 
-    /// Schedules a download that has waited for a read, which returned `value`.
+    /// Schedules a download that has waited for a read, which returned `values`.
     fn resume_download(
         &mut self,
         threads: &ThreadTable,
         connection: ConnectionId,
-        value: Option<CacheValue>,
+        values: &[CacheValue],
     ) {
         let Some(download) = self.downloads.get_mut(&connection) else {
             return;
         };
-        match value {
-            Some(CacheValue::Entry(entry)) => download.read_result.entry = Some(entry),
-            Some(CacheValue::Block(key, bytes)) => download.read_result.block = Some((key, bytes)),
-            None => {}
+        for value in values.iter().cloned() {
+            match value {
+                CacheValue::Entry(entry) => download.read_result.entry = Some(entry),
+                CacheValue::Block(key, bytes) => download.read_result.block = Some((key, bytes)),
+                sealed @ CacheValue::Sealed(..) => {
+                    download.read_result.sealed = Some(sealed.into())
+                }
+            }
         }
         download.is_scheduled = false;
         self.schedule_download(threads, connection);

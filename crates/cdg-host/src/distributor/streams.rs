@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cdg_wire::{Delivery, ItemContent, ItemHeader, PartialItem, Restoration, ServerFrame, Stream};
 
+use super::block_tracker::BlockTracker;
 use super::cache::{BLOCK_PIECE_COUNT, Cache, CacheKey};
 use super::credit::CreditPool;
 use super::download_state::{Download, OwnRange, ReadResult};
@@ -28,6 +29,7 @@ pub(super) struct DownloadContext<'a> {
     pub outbox: &'a mut Outbox,
     pub credits: &'a mut CreditPool,
     pub cache: &'a Cache,
+    pub tracker: &'a mut BlockTracker,
     pub config: &'a HostConfig,
 }
 
@@ -110,10 +112,29 @@ impl DownloadContext<'_> {
         Ok(block.slice(range.start - start..range.end.min(end) - start))
     }
 
+    /// Returns the payload of one frame, which starts at `start` in the bytes `item` of the chunk.
+    fn find_piece(
+        &self,
+        entry: &Entry,
+        item: &Range<usize>,
+        start: usize,
+    ) -> Result<Bytes, CacheKey> {
+        let chunk = &entry.chunk;
+        // The two parts of a large chunk are cut alike in every stream, so a relay receives each once.
+        let part = match self.is_separated(entry) && chunk.byte_count > self.config.piece_bytes {
+            true if start < chunk.files_bytes => 0..chunk.files_bytes,
+            true => chunk.files_bytes..chunk.byte_count,
+            false => item.clone(),
+        };
+        let end = part
+            .end
+            .min(start + self.credits.get_piece_bytes(&self.download.credit));
+        self.find_bytes(entry, &part, start..end)
+    }
+
     /// Returns whether the transcript of `entry` is large enough to travel by itself.
     pub fn is_separated(&self, entry: &Entry) -> bool {
-        entry.chunk.byte_count - entry.chunk.files_bytes
-            >= self.config.min_separate_transcript_bytes
+        entry.is_separated(self.config.min_separate_transcript_bytes)
     }
 
     /// Sends the next frame of the item of `entry` in `stream`. Returns the size of that work, or the
@@ -138,23 +159,20 @@ impl DownloadContext<'_> {
             0
         };
         let start = range.start + sent_bytes;
-        // The two parts of a large chunk are cut alike in every stream, so a relay receives each once.
-        let part = match is_separated && chunk.byte_count > self.config.piece_bytes {
-            true if start < chunk.files_bytes => 0..chunk.files_bytes,
-            true => chunk.files_bytes..chunk.byte_count,
-            false => range.clone(),
+        let (sent, bytes) = match self.send_block_reference(stream, entry, start)? {
+            Some(block) => (block, Bytes::new()),
+            None => {
+                let bytes = self.find_piece(entry, &range, start)?;
+                (start..start + bytes.len(), bytes)
+            }
         };
-        let end = part
-            .end
-            .min(start + self.credits.get_piece_bytes(&self.download.credit));
-        let bytes = self.find_bytes(entry, &part, start..end)?;
         let byte_count = bytes.len();
-        let (content, inline_bytes) = if byte_count == range.len() {
+        let (content, inline_bytes) = if sent == range {
             (ItemContent::Inline(bytes), byte_count)
         } else {
-            let [start, end] = [sent_bytes, sent_bytes + byte_count].map(|count| PartialItem {
+            let [start, end] = [sent.start, sent.end].map(|offset| PartialItem {
                 id,
-                byte_count: count as u32,
+                byte_count: (offset - range.start) as u32,
             });
             self.download.position.partial_items[stream as usize] = end;
             let frame = ServerFrame::Piece {
@@ -165,7 +183,7 @@ impl DownloadContext<'_> {
             self.send_payload(frame, byte_count);
             (ItemContent::Pieces(id), 0)
         };
-        if start + byte_count == range.end {
+        if sent.end == range.end {
             let header = self.finish_item(
                 stream,
                 entry,

@@ -1,6 +1,6 @@
 //! Runs the turns that the scheduler grants: each sends part of one session's download.
 
-use cdg_wire::{Delivery, Stream};
+use cdg_wire::{Delivery, Refusal, Stream};
 
 use super::Distributor;
 use super::cache::CacheKey;
@@ -24,6 +24,8 @@ enum ScheduleOutcome {
     Requeue(Priority, u64),
     Read(CacheKey),
     Delegate(Stream),
+    /// A block that the client has requested no longer exists.
+    BlockChanged,
 }
 
 impl DownloadContext<'_> {
@@ -55,9 +57,11 @@ impl DownloadContext<'_> {
         // The thread's other sessions probably lack as much.
         let session_count = self.thread.sessions.len() as u64;
         // Another node cannot skip the session's own uploads, so they must be a small share.
+        // A cache may have the download from an earlier session, or keep it for a later one.
+        let copy_count = (session_count - 1).max(download.source.has_cache.into());
         let is_fan_out = is_sequential
             && byte_count >= self.config.min_delegated_bytes
-            && byte_count * (session_count - 1) >= self.config.min_fan_out_bytes
+            && byte_count * copy_count >= self.config.min_fan_out_bytes
             && byte_count >= 4 * download.count_own_bytes(entry.start.offset) as u64;
         let is_large = byte_count * session_count >= self.config.min_bulk_bytes;
         (
@@ -74,6 +78,17 @@ impl DownloadContext<'_> {
         is_holding_transcripts: bool,
         sent_bytes: &mut usize,
     ) -> ScheduleOutcome {
+        while let Some((id, location)) = self.download.get_requested_block() {
+            // The download may wait for this block in any queue, and other caches wait for it too.
+            if priority == Priority::Small || *sent_bytes >= TURN_BYTES {
+                return ScheduleOutcome::Requeue(Priority::Files, 0);
+            }
+            match self.send_requested_block(id, location) {
+                Ok(Some(byte_count)) => *sent_bytes += byte_count,
+                Ok(None) => return ScheduleOutcome::BlockChanged,
+                Err(key) => return ScheduleOutcome::Read(key),
+            }
+        }
         while let Some((stream, offset)) = self
             .download
             .select_stream(self.thread)
@@ -117,7 +132,8 @@ impl Distributor {
         if let Some(download) = self.downloads.get_mut(&connection)
             && !download.is_scheduled
             && let Some(thread) = threads.get(download.thread)
-            && download.select_stream(thread).is_some()
+            && (download.select_stream(thread).is_some()
+                || download.get_requested_block().is_some())
         {
             download.is_scheduled = true;
             self.scheduler
@@ -167,7 +183,7 @@ impl Distributor {
     /// relaying node gets each payload once for all its sessions.
     fn estimate_copy_count(&self, threads: &ThreadTable, connection: ConnectionId) -> usize {
         (self.downloads.get(&connection))
-            .filter(|download| download.credit.is_relayed())
+            .filter(|download| download.credit.is_relayed() && download.blocks.is_none())
             .map_or(1, |download| {
                 threads[download.thread].sessions.len().isqrt()
             })
@@ -214,6 +230,16 @@ impl Distributor {
                 }
                 ScheduleOutcome::Read(key) => {
                     self.request_read(context, threads, thread, key, connection)
+                }
+                ScheduleOutcome::BlockChanged => {
+                    let reason = "a requested block was redacted or rewritten".into();
+                    context.refuse_connection(
+                        connection,
+                        Refusal::Retry {
+                            delay_ms: 0,
+                            reason,
+                        },
+                    );
                 }
                 ScheduleOutcome::Delegate(stream) => {
                     self.delegate_download(context, threads, connection, stream);

@@ -112,6 +112,10 @@ impl Host {
             ClientFrame::SetDelivery(delivery) => {
                 distributor.set_delivery(&shard_host.threads, connection, delivery)?
             }
+            ClientFrame::SetCache(has_cache) => distributor.set_cache(connection, has_cache)?,
+            ClientFrame::ReadBlock(id) => {
+                distributor.request_block(&shard_host.threads, connection, id)?
+            }
             ClientFrame::ReadDeltas(ranges) => {
                 distributor.request_deltas(&shard_host.threads, connection, ranges)?
             }

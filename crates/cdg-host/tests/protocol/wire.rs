@@ -77,7 +77,20 @@ fn list_client_frames() -> Vec<ClientFrame> {
             delegation: DELEGATION,
             delivery: Delivery::FilesFirst,
             position: POSITION,
+            cache: None,
         })),
+        ClientFrame::Fetch(Box::new(FetchRequest {
+            thread: thread.clone(),
+            delegation: DELEGATION,
+            delivery: Delivery::Whole,
+            position: POSITION,
+            cache: Some(cdg_wire::blocks::CacheIdentity {
+                group: 7,
+                address: ([10, 0, 0, 1], 7410).into(),
+            }),
+        })),
+        ClientFrame::SetCache(true),
+        ClientFrame::ReadBlock(cdg_wire::blocks::BlockId([4; 32])),
         ClientFrame::Resume {
             position: POSITION.into(),
             delegation_number: 3,

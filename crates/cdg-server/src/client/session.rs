@@ -205,6 +205,11 @@ impl Client {
             ClientFrame::Route { ref thread } => {
                 state.relay = self.open_relay(state, thread, None).await?
             }
+            // Only the host knows which caches hold a block.
+            ClientFrame::Fetch(ref request) if request.cache.is_some() && !state.is_local_fetch => {
+                state.relay = self.open_relay(state, &request.thread, None).await?;
+                state.is_local_fetch = state.relay.is_none();
+            }
             ClientFrame::Fetch(ref request)
                 if !(state.is_local_fetch || self.has_replica(&request.thread).await) =>
             {

@@ -91,6 +91,11 @@ fn list_client_counters(metrics: &NodeMetrics, counters: &Counters) -> Vec<Sampl
             host.downloaded_bytes,
         ),
         (
+            "referenced_bytes_total",
+            "Bytes of deltas for which clients were referred to their caches",
+            host.referenced_bytes,
+        ),
+        (
             "refusals_total",
             "Requests that the thread host refused",
             host.refusal_count,

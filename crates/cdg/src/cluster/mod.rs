@@ -2,6 +2,7 @@
 
 mod allocator;
 mod backup;
+mod cache;
 mod connection;
 mod create;
 mod demo;
@@ -32,6 +33,8 @@ pub enum Command {
     Search(search::Arguments),
     /// Run one node
     Serve(serve::Arguments),
+    /// Share large downloads between the replicas of a machine or a rack, which set CDG_CACHE
+    Cache(cache::Arguments),
     /// Answer the viewer queries of one thread for the node that started this process
     #[command(hide = true)]
     ServeViewer,
@@ -82,6 +85,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             crate::ALLOCATOR.enable_pool(NODE_BUFFER_POOL_BYTES);
             return serve::run_node(arguments);
         }
+        Command::Cache(arguments) => cache::run_cache_command(arguments),
         Command::ServeViewer => cdg_server::run_viewer_worker().map_err(Into::into),
         Command::ServeIndex => cdg_server::run_index_worker().map_err(Into::into),
         Command::ServeScan => cdg_server::redaction::run_scan_worker().map_err(Into::into),

@@ -1,0 +1,280 @@
+//! The connection to a cache, which turns the references of a fetch into their payloads.
+//!
+//! The host's frames keep their order. The cache gets only block IDs and ciphertext, and a block counts
+//! only if it has the hash that the host has named.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use cdg_wire::blocks::{BlockId, BlockKey, BlockReference, CacheIdentity, SealedBlock};
+use cdg_wire::cache_frame::{CACHE_HEARTBEAT_INTERVAL_MS, CACHE_SCHEME, CacheDecoder, CacheFrame};
+use cdg_wire::{ClientFrame, ItemContent, ServerFrame};
+
+use super::cache_speed::{SpeedCheck, Verdict};
+use super::socket::{Socket, Transport};
+use super::{Cause, ClientOutput, SocketId, SyncError};
+
+/// A cache that owes an answer fails after this silence.
+const SILENCE_TIMEOUT_MS: u64 = 1000;
+/// A longer interval between two turns was spent in the store, or was a pause of this process.
+const MAX_STEP_MS: u64 = 2 * CACHE_HEARTBEAT_INTERVAL_MS;
+
+/// The payload of a queued frame.
+struct AwaitedBlock {
+    id: BlockId,
+    key: BlockKey,
+    content: Option<SealedBlock>,
+    /// Whether the host was asked for it.
+    is_requested: bool,
+}
+
+pub struct CacheConnection {
+    pub id: SocketId,
+    address: String,
+    pub is_connected: bool,
+    /// Set by the cache's first frame.
+    pub identity: Option<CacheIdentity>,
+    /// Why the cache has failed.
+    pub failure: Option<String>,
+    decoder: CacheDecoder,
+    /// The blocks to request from the host in the next turn.
+    requests: Vec<BlockId>,
+    /// The size of the awaited blocks that the cache has sent since the last turn.
+    received_bytes: u64,
+    has_new_input: bool,
+    output: Vec<u8>,
+    /// The reference that applies to the host's next frame.
+    reference: Option<Box<BlockReference>>,
+    queue: VecDeque<(ServerFrame, Option<AwaitedBlock>)>,
+    /// The time of the last turn, if that ended with nothing to do but to wait for the cache.
+    wait_start_ms: Option<u64>,
+    silence_ms: u64,
+    speed: SpeedCheck,
+}
+
+impl CacheConnection {
+    pub fn connect(transport: &mut Transport, address: String) -> Self {
+        Self {
+            id: transport.open_socket(format!("{CACHE_SCHEME}{address}")),
+            address,
+            is_connected: false,
+            identity: None,
+            failure: None,
+            decoder: CacheDecoder::default(),
+            requests: Vec::new(),
+            received_bytes: 0,
+            has_new_input: false,
+            output: Vec::new(),
+            reference: None,
+            queue: VecDeque::new(),
+            wait_start_ms: Some(transport.now_ms),
+            silence_ms: 0,
+            speed: SpeedCheck::new(),
+        }
+    }
+
+    pub fn handle_bytes(&mut self, mut bytes: &[u8]) {
+        self.has_new_input = true;
+        while self.failure.is_none() {
+            match self.decoder.decode_frame(&mut bytes) {
+                Ok(Some(CacheFrame::Block(block))) => self.received_bytes += self.add_block(&block),
+                Ok(Some(CacheFrame::Heartbeat)) => {}
+                Ok(Some(CacheFrame::Hello(identity))) if self.identity.is_none() => {
+                    self.identity = Some(identity)
+                }
+                Ok(Some(CacheFrame::Fill(id))) => self.request_block(id),
+                Ok(Some(_)) => self.failure = Some("it sent an unexpected frame".into()),
+                Ok(None) => break,
+                Err(error) => self.failure = Some(error.to_string()),
+            }
+        }
+    }
+
+    pub fn handle_closed(&mut self, error: &SyncError) {
+        self.failure.get_or_insert_with(|| error.to_string());
+    }
+
+    fn list_missing_blocks(&mut self, id: BlockId) -> impl Iterator<Item = &mut AwaitedBlock> {
+        (self
+            .queue
+            .iter_mut()
+            .filter_map(|(_, block)| block.as_mut()))
+        .filter(move |block| block.id == id && block.content.is_none())
+    }
+
+    /// Returns the size of `block`, or 0 if no frame waits for it.
+    fn add_block(&mut self, block: &SealedBlock) -> u64 {
+        let mut byte_count = 0;
+        for awaited in self.list_missing_blocks(block.get_id()) {
+            awaited.content = Some(block.clone());
+            byte_count = block.get_ciphertext().len() as u64;
+        }
+        byte_count
+    }
+
+    fn request_block(&mut self, id: BlockId) {
+        let block = self.list_missing_blocks(id).next();
+        if block.is_some_and(|block| !mem::replace(&mut block.is_requested, true)) {
+            self.requests.push(id);
+        }
+    }
+
+    /// Returns the block that holds up the next frame.
+    fn get_blocking_block(&self) -> Option<&AwaitedBlock> {
+        (self.queue.front()?.1.as_ref()).filter(|block| block.content.is_none())
+    }
+
+    /// Returns whether the fetch waits for the cache, and not for the host.
+    pub fn is_waiting(&self) -> bool {
+        self.identity.is_none()
+            || self
+                .get_blocking_block()
+                .is_some_and(|block| !block.is_requested)
+    }
+
+    /// Takes all frames of `host`, also while the inbox is full, because other replicas wait for the blocks
+    /// among them.
+    pub fn exchange_blocks(
+        &mut self,
+        transport: &mut Transport,
+        host: &mut Socket,
+    ) -> Result<(), SyncError> {
+        let now_ms = transport.now_ms;
+        let wait_ms =
+            (self.wait_start_ms.take()).map_or(0, |start_ms| (now_ms - start_ms).min(MAX_STEP_MS));
+        self.silence_ms = match mem::take(&mut self.has_new_input) {
+            true => 0,
+            false => self.silence_ms + wait_ms,
+        };
+        self.speed.add_wait(wait_ms);
+        if self.received_bytes > 0 {
+            self.speed.add_bytes(mem::take(&mut self.received_bytes));
+            transport.progress_ms = now_ms;
+        }
+        while let Some(frame) = host.take_frame()? {
+            self.add_host_frame(now_ms, frame)?;
+        }
+        // Bytes that complete no greeting or block are no reason to keep waiting for the first frame.
+        let is_greeting_late = self.identity.is_none() && self.speed.is_late();
+        if self.silence_ms >= SILENCE_TIMEOUT_MS || is_greeting_late {
+            self.failure
+                .get_or_insert_with(|| format!("it was silent for {SILENCE_TIMEOUT_MS} ms"));
+        }
+        if let Some(id) = self
+            .get_blocking_block()
+            .filter(|block| !block.is_requested)
+            .map(|block| block.id)
+        {
+            match self.speed.check_speed(now_ms, id) {
+                Verdict::Wait => {}
+                Verdict::Probe => self.request_block(id),
+                Verdict::TooSlow => self.failure = Some("it is much slower than the host".into()),
+            }
+        }
+        for id in mem::take(&mut self.requests) {
+            host.send_frame(&ClientFrame::ReadBlock(id));
+        }
+        self.failure.clone().map_or(Ok(()), |reason| {
+            let address = self.address.clone();
+            Err(SyncError::Unavailable(Cause::FailedCache {
+                address,
+                reason,
+            }))
+        })
+    }
+
+    fn add_host_frame(&mut self, now_ms: u64, frame: ServerFrame) -> Result<(), SyncError> {
+        match (frame, self.reference.take()) {
+            (ServerFrame::BlockReference(reference), None) => self.reference = Some(reference),
+            (ServerFrame::Block(block), None) => {
+                self.speed.add_host_block(
+                    now_ms,
+                    block.get_id(),
+                    block.get_ciphertext().len() as u64,
+                );
+                if self.add_block(&block) > 0 {
+                    CacheFrame::Block(*block).encode(&mut self.output);
+                }
+            }
+            (ServerFrame::Refused(_), _) => {
+                return Err(SyncError::from_protocol_violation(
+                    "the host has ended the fetch",
+                ));
+            }
+            (frame, None) => self.queue.push_back((frame, None)),
+            (frame, Some(reference)) => {
+                let BlockReference { id, key, route } = *reference;
+                CacheFrame::Get {
+                    id,
+                    route,
+                    can_fill: true,
+                }
+                .encode(&mut self.output);
+                let block = AwaitedBlock {
+                    id,
+                    key,
+                    content: None,
+                    is_requested: false,
+                };
+                self.queue.push_back((frame, Some(block)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the host's next frame, if its payload has arrived.
+    pub fn receive_frame(&mut self, host: &mut Socket) -> Result<Option<ServerFrame>, SyncError> {
+        while self.get_blocking_block().is_none()
+            && let Some((mut frame, block)) = self.queue.pop_front()
+        {
+            match (
+                &mut frame,
+                block.and_then(|block| Some((block.content?, block.key))),
+            ) {
+                (ServerFrame::CreditRequest(byte_count), None) => {
+                    host.send_frame(&ClientFrame::Credit(*byte_count));
+                    continue;
+                }
+                (_, None) => {}
+                (
+                    ServerFrame::Piece { bytes, .. }
+                    | ServerFrame::Item {
+                        content: ItemContent::Inline(bytes),
+                        ..
+                    },
+                    Some((content, key)),
+                ) => {
+                    *bytes = (content.into_plaintext(&key))
+                        .map_err(SyncError::from_protocol_violation)?;
+                }
+                _ => {
+                    return Err(SyncError::from_protocol_violation(
+                        "a reference precedes a frame without a payload",
+                    ));
+                }
+            }
+            return Ok(Some(frame));
+        }
+        Ok(None)
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.is_connected && !self.output.is_empty()
+    }
+
+    /// Ends a turn.
+    pub fn flush_output(&mut self, transport: &mut Transport) {
+        self.wait_start_ms = self.is_waiting().then_some(transport.now_ms);
+        if self.has_output() {
+            transport.bytes_sent += self.output.len() as u64;
+            transport.outputs.push_back(ClientOutput::Send {
+                socket: self.id,
+                bytes: mem::take(&mut self.output),
+            });
+        }
+    }
+
+    pub fn get_deadline_ms(&self) -> Option<u64> {
+        Some(self.wait_start_ms? + CACHE_HEARTBEAT_INTERVAL_MS)
+    }
+}
