@@ -26,14 +26,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cdg_graph::DeltaId;
 
 use crate::binary::{
-    Reader, append_checksum, verify_checksum, write_compressed, write_compressed_with_annex,
+    Annex, Reader, append_checksum, verify_checksum, write_compressed, write_compressed_with_annex,
     write_varint,
 };
 use crate::body::Columns;
 use crate::external_id_table::{
-    ExternalIdTable, decode_external_id_table, encode_external_id_table,
+    ExternalIdTable, decode_external_id_table, encode_external_id_table, select_table_kind,
 };
 use crate::header_codec::HeaderEncoder;
 use crate::keystroke_times::{KeystrokeTimes, encode_keystroke_times};
@@ -60,6 +61,8 @@ const KEYSTROKE_TIME_DIVISOR: usize = 64;
 const COMPRESSION_LEVEL: i32 = 3;
 /// For the text of a backlog, which every other replica downloads. It is a tenth smaller.
 const BACKLOG_COMPRESSION_LEVEL: i32 = 9;
+/// For a backlog that is encoded while nobody waits for it.
+const IDLE_COMPRESSION_LEVEL: i32 = 19;
 const MIN_BACKLOG_DELTA_COUNT: u64 = 2048;
 
 /// Encoded runs with verified checksums. Clones share their bytes.
@@ -92,6 +95,10 @@ impl Chunk {
 
     /// Encodes valid `runs` that together fit the chunk limits. [`Self::encode_all`] takes any number.
     pub fn encode(runs: &[Run]) -> Self {
+        Self::encode_at_level(runs, select_compression_level(runs))
+    }
+
+    fn encode_at_level(runs: &[Run], level: i32) -> Self {
         let transcript = TranscriptColumns::from_runs(runs);
         let (mut keystrokes, mut descriptor) = (Vec::new(), Vec::new());
         let byte_count = transcript.get_byte_count();
@@ -100,18 +107,28 @@ impl Chunk {
             descriptor.extend(transcript.compute_digest());
             let times = encode_keystroke_times(runs);
             if times.len() <= KEYSTROKE_TIME_ALLOWANCE_BYTES + byte_count / KEYSTROKE_TIME_DIVISOR {
-                let table = encode_external_id_table(runs);
-                write_compressed_with_annex(&mut keystrokes, &times, &table);
+                let kind = select_table_kind(runs);
+                let bytes = &encode_external_id_table(runs, kind).expect("the kind is known");
+                write_compressed_with_annex(&mut keystrokes, &times, Annex { kind, bytes });
             }
         }
-        let (mut output, code) = encode_files_part(runs, &keystrokes, &descriptor);
-        append_transcript_part(&mut output, &transcript, &code, runs);
+        let (mut output, code) = encode_files_part(runs, &keystrokes, &descriptor, level);
+        append_transcript_part(&mut output, &transcript, &code, level);
         Self::from_encoded(output)
     }
 
     /// As [`Self::encode`], for a chunk that replaces stored ones. Fails unless every decoder accepts it.
     pub fn encode_verified(runs: &[Run]) -> Result<Self, DecodeError> {
-        let chunk = Self::from_bytes(Self::encode(runs).bytes)?;
+        Self::encode(runs).verify_encoding()
+    }
+
+    /// As [`Self::encode_verified`], a twentieth smaller, and in about twenty times as long.
+    pub fn encode_smallest(runs: &[Run]) -> Result<Self, DecodeError> {
+        Self::encode_at_level(runs, IDLE_COMPRESSION_LEVEL).verify_encoding()
+    }
+
+    fn verify_encoding(self) -> Result<Self, DecodeError> {
+        let chunk = Self::from_bytes(self.bytes)?;
         chunk.decode_runs().map(|_| chunk)
     }
 
@@ -325,7 +342,7 @@ impl Chunk {
             &mut output,
             &transcript,
             &self.decode_file_columns()?.0.text,
-            runs,
+            select_compression_level(runs),
         );
         Self::from_bytes(output.into())
     }
@@ -366,7 +383,7 @@ impl Chunk {
         Ok(())
     }
 
-    fn find_external_id_table(&self) -> Result<Option<&[u8]>, DecodeError> {
+    fn find_external_id_table(&self) -> Result<Option<Annex<'_>>, DecodeError> {
         match self.get_keystroke_block() {
             [] => Ok(None),
             block => Reader::new(block).read_annex(),
@@ -374,18 +391,26 @@ impl Chunk {
     }
 
     /// Decodes the hashes of the external IDs from the files part. Returns `None` for a chunk of version 2,
-    /// and for one that release 0.3 has encoded.
-    pub fn decode_external_id_table(&self) -> Result<Option<ExternalIdTable>, DecodeError> {
-        (self.find_external_id_table()?.map(decode_external_id_table)).transpose()
+    /// and for one that release 0.3 has encoded. `list_messages` returns the sequence numbers of an actor's
+    /// known messages from a delta on, which must include those of this chunk.
+    pub fn decode_external_id_table<'a>(
+        &self,
+        list_messages: impl Fn(DeltaId) -> &'a [u32],
+    ) -> Result<Option<ExternalIdTable>, DecodeError> {
+        (self.find_external_id_table()?).map_or(Ok(None), |annex| {
+            decode_external_id_table(annex, list_messages)
+        })
     }
 
     fn verify_external_id_table(&self, runs: &[Run]) -> Result<(), DecodeError> {
-        match self.find_external_id_table()? {
-            Some(table) if table != encode_external_id_table(runs) => Err(DecodeError::Invalid(
+        if let Some(annex) = self.find_external_id_table()?
+            && encode_external_id_table(runs, annex.kind).is_some_and(|table| table != annex.bytes)
+        {
+            return Err(DecodeError::Invalid(
                 "the external ID table of the files part does not match the transcript",
-            )),
-            _ => Ok(()),
+            ));
         }
+        Ok(())
     }
 
     fn get_transcript_block(&self) -> Result<&[u8], DecodeError> {
@@ -570,7 +595,8 @@ impl Chunk {
         write_varint(&mut descriptor, self.decoded_transcript_bytes.into());
         let digest = self.get_transcript_digest().filter(|_| has_same_deltas);
         descriptor.extend(digest.unwrap_or(Self::UNKNOWN_TRANSCRIPT_DIGEST));
-        Self::from_encoded(encode_files_part(runs, self.get_keystroke_block(), &descriptor).0)
+        let (keystrokes, level) = (self.get_keystroke_block(), select_compression_level(runs));
+        Self::from_encoded(encode_files_part(runs, keystrokes, &descriptor, level).0)
     }
 }
 
@@ -587,7 +613,12 @@ fn select_compression_level(runs: &[Run]) -> i32 {
 }
 
 /// Returns the files part of `runs`, and their code.
-fn encode_files_part(runs: &[Run], keystrokes: &[u8], descriptor: &[u8]) -> (Vec<u8>, String) {
+fn encode_files_part(
+    runs: &[Run],
+    keystrokes: &[u8],
+    descriptor: &[u8],
+    level: i32,
+) -> (Vec<u8>, String) {
     let mut header_encoder = HeaderEncoder::default();
     let (mut headers, mut sizes) = (Vec::with_capacity(128), Vec::with_capacity(3 * runs.len()));
     let mut columns = Columns::default();
@@ -606,7 +637,6 @@ fn encode_files_part(runs: &[Run], keystrokes: &[u8], descriptor: &[u8]) -> (Vec
         columns.operands.extend_from_slice(body.get_operands());
         columns.text.push_str(body.get_text());
     }
-    let level = select_compression_level(runs);
     let mut output = Vec::with_capacity(256);
     let needs_latest_format = |run: &Run| run.header.operation.get_required_format() > BASE_FORMAT;
     match (runs.iter().any(needs_latest_format), !keystrokes.is_empty()) {
@@ -640,10 +670,10 @@ fn append_transcript_part(
     files_part: &mut Vec<u8>,
     transcript: &TranscriptColumns,
     code: &str,
-    runs: &[Run],
+    level: i32,
 ) {
     let checksum_start = files_part.len() - CHECKSUM_BYTES;
-    transcript.encode(files_part, code, select_compression_level(runs));
+    transcript.encode(files_part, code, level);
     append_checksum(files_part, checksum_start);
 }
 

@@ -181,6 +181,34 @@ fn an_external_id_in_pending_text_is_found_offline_among_the_ancestors() {
 }
 
 #[test]
+fn each_of_many_external_ids_in_one_pending_chunk_is_found_offline() {
+    let (source, mut writer) = create_replica(None);
+    let create_parameters = |index: usize| {
+        let external_id = (!index.is_multiple_of(3)).then(|| format!("call-{index}"));
+        json!({"role": "tool", "text": "a".repeat(100), "external_id": external_id})
+    };
+    let originals = Vec::from_iter((0..300).map(|index| {
+        let result = writer.request("append_message", create_parameters(index));
+        if index % 7 == 0 {
+            let parameters = json!({"message": result["message"], "text": "more"});
+            writer.request("extend_message", parameters);
+        }
+        result
+    }));
+    Store::open_existing(source.path()).unwrap().seal().unwrap();
+    let directory = copy_files_parts(source.path());
+    let mut replica = start_replica(directory.path(), None);
+    assert!(replica.get_status()["pending_transcript_bytes"].as_u64() > Some(20_000));
+    for index in (0..330usize).filter(|index| !index.is_multiple_of(3)) {
+        let result = replica.request("append_message", create_parameters(index));
+        match originals.get(index) {
+            Some(original) => assert_eq!(result["message"], original["message"]),
+            None => assert_eq!(result["created"], true),
+        }
+    }
+}
+
+#[test]
 fn a_message_with_an_external_id_is_saved_if_pending_text_cannot_be_fetched() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
     let (source, mut writer) = create_replica(Some(&cluster.get_endpoint()));
