@@ -26,7 +26,9 @@ use super::{Payload, ReplicaStore, StoreError};
 /// The decoded size of one read. It holds a typical backlog, which compresses best as a whole.
 const READ_BYTES: usize = 8 << 20;
 /// Stored chunks below this decoded size are encoded again, because they compress better together.
-const MIN_UNCHANGED_CHUNK_BYTES: usize = 4 << 20;
+const MIN_UNCHANGED_CHUNK_BYTES: usize = 2 << 20;
+/// A chunk that has this percentage of its read would gain too little from the others.
+const MIN_UNCHANGED_PERCENTAGE: usize = 75;
 /// The same for the only chunk of a read. A smaller one probably fits the stream encoding.
 const MIN_UNCHANGED_SINGLE_CHUNK_BYTES: usize = 640;
 /// The same for a read of large chunks.
@@ -190,7 +192,12 @@ impl UploadQueue {
         } else if large_count >= MIN_LARGE_CHUNK_COUNT {
             MIN_UNCHANGED_BULK_CHUNK_BYTES
         } else {
-            MIN_UNCHANGED_CHUNK_BYTES
+            let sizes = payloads.iter().map(|payload| match payload {
+                Payload::Chunk(chunk) => chunk.get_decoded_bytes(),
+                Payload::Runs(runs) => runs.iter().map(get_decoded_bytes).sum(),
+            });
+            (sizes.sum::<usize>() / 100 * MIN_UNCHANGED_PERCENTAGE)
+                .clamp(MIN_UNCHANGED_BULK_CHUNK_BYTES, MIN_UNCHANGED_CHUNK_BYTES)
         };
         self.partial_uploads.load_record(store);
         self.partial_uploads.remove_acknowledged(&starts);

@@ -1,4 +1,5 @@
-//! Decides when a long-running process prepares merges, saves snapshots and checks for divergence.
+//! Decides when a long-running process prepares merges, saves snapshots, encodes its backlog and checks for
+//! divergence.
 //!
 //! Files that requests have merged anyway are only encoded, between requests. All other work runs on
 //! one worker thread. See journal/snapshot-scheduling.md and journal/divergence-detection.md.
@@ -118,7 +119,9 @@ impl Maintenance {
 
     /// Leaves the snapshots that let the next process start quickly.
     pub fn finish(self, replica: &mut Replica) -> Result<(), Error> {
-        let worker = self.worker.filter(|worker| worker.job != Job::Hash);
+        let worker = self
+            .worker
+            .filter(|worker| !matches!(worker.job, Job::Hash | Job::Backlog));
         worker.map(Worker::join).transpose()?;
         replica.save_snapshots()
     }
@@ -169,7 +172,7 @@ impl Maintenance {
         } else if now >= self.next_check_time && !self.is_downloading() {
             self.next_check_time = now + CHECK_INTERVAL;
             if self.worker.is_none() && !replica.get_store().is_read_only() {
-                self.start_due_job(replica, driver.is_some(), is_idle)?;
+                self.start_due_job(replica, driver, is_idle)?;
             }
         }
         Ok(())
@@ -178,7 +181,7 @@ impl Maintenance {
     fn start_due_job(
         &mut self,
         replica: &mut Replica,
-        has_driver: bool,
+        driver: Option<&SyncDriver>,
         is_idle: bool,
     ) -> Result<(), Error> {
         let (now, counts) = (Instant::now(), replica.get_store().get_counts()?);
@@ -203,7 +206,12 @@ impl Maintenance {
                 Instant::now() + (now.elapsed() * backoff_factor).min(IDLE_TIMEOUT);
         } else if is_overdue || is_idle && !is_growing && replica.are_snapshots_stale()? {
             self.start_snapshot_pass(replica, Job::Snapshots)?;
-        } else if has_driver
+        } else if now >= self.change_time + QUIESCENCE_INTERVAL
+            && driver.is_none_or(|driver| !driver.get_status().is_connected)
+            && replica.get_store().is_backlog_encoding_due()?
+        {
+            self.worker = Some(Worker::start(replica, Job::Backlog));
+        } else if driver.is_some()
             && counts.unacknowledged_count == 0
             && counts.delta_count != self.hashed_delta_count
             && now

@@ -25,6 +25,8 @@ pub(super) enum Job {
     RequestedSnapshots(Instant),
     /// Hashes the head of `main`, which all synced replicas of a quiescent thread share.
     Hash,
+    /// Encodes the deltas that wait for a connection.
+    Backlog,
 }
 
 /// Dropping a worker does not stop its job.
@@ -60,6 +62,12 @@ fn run_job(job: Job, store: Store, options: Options) -> Result<Option<StateHashR
         return save_requested_snapshots(store, options, deadline).map(|()| None);
     }
     lower_thread_priority();
+    if job == Job::Backlog {
+        if let Some(lease) = store.try_acquire_lease(LeaseKind::Backlog)? {
+            lease.renew_during(|| store.encode_backlog())?;
+        }
+        return Ok(None);
+    }
     if job == Job::Hash {
         let mut replica = Replica::with_options(store, AUTHOR, options)?;
         let head = replica.get_head()?;

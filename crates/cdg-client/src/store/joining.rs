@@ -101,12 +101,16 @@ pub(super) fn join_chunks(chunks: &[Chunk]) -> Result<ChunkEntry, DecodeError> {
         runs.extend(chunk.decode_runs()?);
     }
     let runs = join_interleaved_runs(runs);
+    Ok(create_entry(&Chunk::encode_verified(&runs)?, &runs))
+}
+
+/// Returns the entry of `chunk`, which consists of `runs` and has no delta of another chunk.
+pub(super) fn create_entry(chunk: &Chunk, runs: &[Run]) -> ChunkEntry {
     let mut ranges: ChunkRanges = (runs.iter())
         .map(|run| SequenceRange::from(&run.header))
         .collect();
     ranges.sort_unstable();
     ranges.dedup_by(|next, range| range.try_extend(*next));
     ranges.shrink_to_fit();
-    let chunk = Chunk::encode_verified(&runs)?;
-    Ok(ChunkEntry::new(&chunk, ranges, Box::default()))
+    ChunkEntry::new(chunk, ranges, Box::default())
 }

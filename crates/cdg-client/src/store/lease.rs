@@ -21,6 +21,7 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub enum LeaseKind {
     Download,
     Merge,
+    Backlog,
     /// Held by a write that keeps losing races. Other writes wait for it.
     Write,
 }
@@ -115,6 +116,7 @@ impl Store {
         self.get_directory().join(match kind {
             LeaseKind::Download => "download.lease",
             LeaseKind::Merge => "merge.lease",
+            LeaseKind::Backlog => "backlog.lease",
             LeaseKind::Write => "write.lease",
         })
     }

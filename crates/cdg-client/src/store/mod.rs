@@ -16,6 +16,7 @@
 //! - No file names an absolute path, a process or a writer's identity, so a store can be moved or copied.
 
 mod actors;
+mod backlog;
 mod blobs;
 mod check;
 mod chunks;

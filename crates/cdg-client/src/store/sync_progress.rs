@@ -38,7 +38,7 @@ const UNCONFIRMED_NAME_KEY: &str = "sync/unconfirmed_name";
 pub struct NameCheckId(Vec<u8>);
 
 pub(super) const PARTIAL_DOWNLOAD_FILE: &str = "partial-download";
-const PARTIAL_UPLOAD_FILE: &str = "partial-upload";
+pub(super) const PARTIAL_UPLOAD_FILE: &str = "partial-upload";
 
 type Result<T> = std::result::Result<T, cdg_sync::StoreError>;
 

@@ -1,5 +1,6 @@
 //! Tests of the local store through its public API.
 
+mod backlog;
 mod commits;
 mod damage;
 mod erasure;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cdg_client::sync::{ServerConfig, SyncDriver, Until};
-use cdg_client::{Listener, Replica, Store};
+use cdg_client::{Listener, Maintenance, Replica, Store};
 use cdg_core::Unit;
 use cdg_graph::{DeltaId, Frontier};
 use cdg_testkit::RpcProcess;
@@ -43,6 +43,10 @@ impl Status {
 pub trait StormClient {
     /// The process that holds the replica.
     fn get_pid(&self) -> u32;
+    /// Stays idle for `duration`. A separate process runs its maintenance by itself.
+    fn run_maintenance(&mut self, duration: Duration) {
+        std::thread::sleep(duration);
+    }
     fn connect(&mut self) -> Result<()>;
     /// Returns once the store may have changed.
     fn wait_for_change(&mut self) -> Result<()>;
@@ -106,6 +110,16 @@ impl LibraryClient {
 impl StormClient for LibraryClient {
     fn get_pid(&self) -> u32 {
         std::process::id()
+    }
+
+    fn run_maintenance(&mut self, duration: Duration) {
+        let (mut maintenance, start_time) = (Maintenance::default(), Instant::now());
+        while let idle_time = start_time.elapsed()
+            && idle_time < duration
+        {
+            let delay = maintenance.run_due_work(&mut self.replica, Some(&self.driver), idle_time);
+            std::thread::sleep(delay);
+        }
     }
 
     fn connect(&mut self) -> Result<()> {

@@ -69,6 +69,9 @@ pub struct Arguments {
     /// Give each replica a working directory, and run `cdg watch` in it
     #[arg(long, conflicts_with_all = ["rpc", "replicas_per_store"])]
     watch: bool,
+    /// Leave each replica open, idle and disconnected for this long first, in which it runs its maintenance
+    #[arg(long, default_value_t = 0)]
+    idle_s: u64,
     /// This many consecutive replicas share one store
     #[arg(long, default_value_t = NonZeroUsize::MIN)]
     replicas_per_store: NonZeroUsize,
@@ -226,7 +229,8 @@ fn start_replicas(
         let mut command = create_worker_command("storm-replica", thread_count)?;
         command
             .arg(&directories[position / group_size])
-            .arg(format!("{index}"));
+            .arg(format!("{index}"))
+            .arg(format!("--idle-s={}", arguments.idle_s));
         if arguments.rpc || arguments.watch {
             let option = if arguments.rpc { "--rpc" } else { "--watch" };
             command.arg(option).arg(find_program()?);

@@ -5,7 +5,7 @@
 //! memory, after it receives `null`.
 
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ pub struct Arguments {
     /// A store, or with --watch a working directory
     directory: PathBuf,
     index: usize,
+    #[arg(long)]
+    idle_s: u64,
     /// Drive `rpc` of this cdg program instead of the library
     #[arg(long)]
     rpc: Option<PathBuf>,
@@ -61,6 +63,7 @@ pub fn run_worker(arguments: &Arguments) -> Result<()> {
         (_, Some(program)) => Box::new(WatchClient::open(program, &arguments.directory)?),
         _ => Box::new(LibraryClient::open(&arguments.directory)?),
     };
+    client.run_maintenance(Duration::from_secs(arguments.idle_s));
     let pid = client.get_pid();
     print_json_line(&pid)?;
 
