@@ -134,7 +134,60 @@ fn files_beyond_the_memory_limit_of_a_result_are_read_whole() {
         replica.request("create_file", json!({"path": path, "text": text}));
         expected[path] = text.into();
     }
-    assert!(replica.request("read_files", json!({}))["files"] == expected);
+    let write = json!({"path": "pipelined", "text": ""});
+    let write = replica.send_request("create_file", write).unwrap();
+    expected["pipelined"] = "".into();
+    for parameters in [json!({}), json!({"limit": 100})] {
+        let result = replica.request("read_files", parameters);
+        assert!(result["files"] == expected && result["version"].is_array());
+    }
+    replica.wait_for_response(write).unwrap();
+}
+
+#[test]
+fn a_failure_after_the_start_of_a_streamed_result_is_its_only_outcome() {
+    let (directory, mut replica) = create_replica(None);
+    let data_directory = directory.path().join("data");
+    let list_files = || {
+        let entries = std::fs::read_dir(&data_directory).unwrap();
+        Vec::from_iter(entries.map(|entry| entry.unwrap().path()))
+    };
+    // The first files are read before the chunk of the last one.
+    for index in 0..300 {
+        let text = "x".repeat(if index == 0 { 5 << 20 } else { 1 });
+        replica.request(
+            "create_file",
+            json!({"path": index.to_string(), "text": text}),
+        );
+    }
+    cdg_client::Store::open_existing(directory.path())
+        .unwrap()
+        .seal()
+        .unwrap();
+    let earlier_files = list_files();
+    let text = String::from_iter((0..200_000u64).map(|index| (index.pow(3) % 999_983).to_string()));
+    replica.request("create_file", json!({"path": "last", "text": text}));
+    let last_files = Vec::from_iter(
+        list_files()
+            .into_iter()
+            .filter(|path| !earlier_files.contains(path)),
+    );
+    replica.kill();
+    std::fs::remove_dir_all(directory.path().join("snapshots")).ok();
+
+    let mut command = std::process::Command::new(BINARY);
+    command
+        .args(["rpc", "--thread", THREAD, "--store"])
+        .arg(directory.path());
+    let mut replica = RpcProcess::start_command(command.env("RAYON_NUM_THREADS", "1")).unwrap();
+    replica.request("list_files", json!({}));
+    (last_files.iter()).for_each(|path| std::fs::remove_file(path).unwrap());
+    let error = replica.call("read_files", json!({})).map(drop).unwrap_err();
+    assert!(matches!(error, cdg_testkit::Error::Rpc { kind, .. } if kind == "corrupt"));
+    assert_eq!(
+        replica.request("read_file", json!({"path": "1"}))["text"],
+        "x"
+    );
 }
 
 /// Reduces each response to its ID and its error code, or `null` for a result.
