@@ -23,6 +23,8 @@ const SAVE_INTERVAL_MS: u64 = 3000;
 /// keeps the writes below the following rate. A process on a slow link may never see that growth.
 const GROWTH_DIVISOR: usize = 16;
 const MAX_SAVED_BYTES_PER_MS: u64 = 1000;
+/// When a saved item completes, the other items' pieces are saved again at once, up to this size.
+const MAX_RESAVED_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Resumption {
@@ -64,6 +66,8 @@ impl Resumption {
         let byte_count = reassembly.get_byte_count() + blobs.get_partial_bytes();
         // A piece can take longer than the interval to arrive, so the wait for it counts too.
         let start_ms = *self.growth_start_ms.get_or_insert(now_ms);
+        let needs_resave =
+            self.is_saved && byte_count < self.byte_count && byte_count <= MAX_RESAVED_BYTES;
         if byte_count < self.byte_count {
             self.remove_saved_pieces(store);
             self.byte_count = 0;
@@ -76,7 +80,7 @@ impl Resumption {
         let is_within_rate = byte_count as u64 <= elapsed_ms * MAX_SAVED_BYTES_PER_MS;
         let has_grown = byte_count > self.byte_count + self.byte_count / GROWTH_DIVISOR;
         let is_due = (is_late && has_grown) || (is_within_rate && (is_late || self.is_slow));
-        if is_due || is_stopping {
+        if is_due || is_stopping || needs_resave {
             let output = encode_pieces(reassembly, blobs, byte_count);
             store.replace_partial_download(output.ok().as_deref());
             self.is_slow = true;
