@@ -300,7 +300,11 @@ impl Socket {
         self.has_progress_report |= matches!(frame, Progress);
         match frame {
             Pong | Progress => {}
-            ServerFrame::CloseWhenIdle => self.is_close_requested = true,
+            ServerFrame::CloseWhenIdle => {
+                // A full node closes a connection that does not answer.
+                self.is_close_requested = true;
+                self.send_frame(&ClientFrame::Ping);
+            }
             Relayed { host: None } => self.is_only_route = true,
             Relayed { host } => self.host_hint = host,
             ServerFrame::ClusterHash(hash) => self.cluster_hash = Some(hash),

@@ -5,7 +5,7 @@ then exit. With --control, the queued clients are not paused.
 """
 
 # /// cases
-# default = { duration_s = 75, failure = 'got .*unavailable' }
+# default = { duration_s = 30 }
 # ///
 
 import signal

@@ -4,6 +4,9 @@
 //! that has a slot to close its connection after its current syncs. The client chooses that moment,
 //! because only it knows when a sync has ended. A slot that becomes free goes to the head of the queue,
 //! so a client that returns waits behind the others.
+//!
+//! Invariant: while others wait, only a running client keeps its slot. A client answers each such request
+//! with a ping, so the node closes a connection that stays silent through several of them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,22 +17,54 @@ use cdg_wire::ServerFrame;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::outbox::Outbox;
+use crate::refusal::create_retry_refusal;
 
 /// The other excess connections remain for administrators and for refusals.
 const MAX_WAITING_COUNT: usize = 160;
 /// The interval at which a waiting client learns its position. The write also detects that it has left.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// While clients wait, a silent holder is asked again at this interval, and closed after this many.
+/// Together they exceed the outages and the queues of a slow link.
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_SILENT_CHECK_COUNT: u32 = 5;
+
+struct Holder {
+    outbox: Arc<Outbox>,
+    is_close_requested: bool,
+    /// The requests to close that were sent since its last input.
+    silent_check_count: u32,
+}
+
+impl Holder {
+    fn request_close(&mut self) {
+        self.is_close_requested = true;
+        send_frame(&self.outbox, ServerFrame::CloseWhenIdle);
+    }
+
+    fn check_silence(&mut self) {
+        if self.outbox.take_input_flag() {
+            self.silent_check_count = 0;
+        } else if self.silent_check_count < MAX_SILENT_CHECK_COUNT {
+            self.silent_check_count += 1;
+            self.request_close();
+        } else {
+            let reason = "the connection was silent while other clients waited for it";
+            self.outbox.close_with_refusal(create_retry_refusal(reason));
+        }
+    }
+}
 
 #[derive(Default)]
 struct State {
     /// The waiting connections, by ticket.
     tickets: BTreeSet<u64>,
     last_ticket: u64,
-    /// The clients that have a slot and were not asked to close. It is empty while any connection waits.
-    holders: FxHashMap<ConnectionId, Arc<Outbox>>,
+    /// The clients that have a slot. All were asked to close while any connection waits.
+    holders: FxHashMap<ConnectionId, Holder>,
+    last_check_time: Option<Instant>,
 }
 
 pub(super) struct ConnectionQueue {
@@ -76,11 +111,15 @@ impl ConnectionQueue {
         outbox: &Arc<Outbox>,
     ) -> HolderGuard<'_> {
         let mut state = self.state.lock();
-        if state.tickets.is_empty() {
-            state.holders.insert(connection, outbox.clone());
-        } else {
-            send_frame(outbox, ServerFrame::CloseWhenIdle);
+        let mut holder = Holder {
+            outbox: outbox.clone(),
+            is_close_requested: false,
+            silent_check_count: 0,
+        };
+        if !state.tickets.is_empty() {
+            holder.request_close();
         }
+        state.holders.insert(connection, holder);
         HolderGuard(self, connection)
     }
 
@@ -97,6 +136,15 @@ impl ConnectionQueue {
             if let Ok(slot) = timeout(REPORT_INTERVAL, &mut slot).await {
                 return slot.ok();
             }
+            self.check_holders();
+        }
+    }
+
+    fn check_holders(&self) {
+        let mut state = self.state.lock();
+        if (state.last_check_time).is_none_or(|time| time.elapsed() >= SILENCE_CHECK_INTERVAL) {
+            state.last_check_time = Some(Instant::now());
+            state.holders.values_mut().for_each(Holder::check_silence);
         }
     }
 
@@ -106,12 +154,12 @@ impl ConnectionQueue {
             return None;
         }
         state.last_ticket += 1;
-        let (ticket, holders) = (state.last_ticket, std::mem::take(&mut state.holders));
-        state.tickets.insert(ticket);
-        drop(state);
-        for outbox in holders.values() {
-            send_frame(outbox, ServerFrame::CloseWhenIdle);
+        let ticket = state.last_ticket;
+        if state.tickets.is_empty() {
+            let holders = state.holders.values_mut();
+            (holders.filter(|holder| !holder.is_close_requested)).for_each(Holder::request_close);
         }
+        state.tickets.insert(ticket);
         Some(TicketGuard(self, ticket))
     }
 }
@@ -160,6 +208,28 @@ mod tests {
         let _slot = second.await.unwrap();
         let _registration = queue.register_holder(2, &outboxes[1]);
         assert_eq!(take_frames(&outboxes[1]), [ServerFrame::CloseWhenIdle]);
+    }
+
+    #[test]
+    fn only_a_silent_holder_is_closed() {
+        for (is_running, expected_count) in [(true, 0), (false, 1)] {
+            let mut holder = Holder {
+                outbox: Arc::default(),
+                is_close_requested: true,
+                silent_check_count: 0,
+            };
+            let mut refusal_count = 0;
+            for _ in 0..4 * MAX_SILENT_CHECK_COUNT {
+                holder.check_silence();
+                for frame in take_frames(&holder.outbox) {
+                    refusal_count += usize::from(matches!(frame, ServerFrame::Refused(_)));
+                    if is_running {
+                        holder.outbox.set_input_flag();
+                    }
+                }
+            }
+            assert_eq!(refusal_count, expected_count);
+        }
     }
 
     #[tokio::test]

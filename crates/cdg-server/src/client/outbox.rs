@@ -1,6 +1,7 @@
 //! The queue of frames for one connection's writer.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use cdg_wire::{Refusal, Response, ServerFrame};
@@ -46,6 +47,8 @@ pub(crate) struct Outbox {
     queue: Mutex<Queue>,
     changed: Notify,
     emptied: Notify,
+    /// Whether the client has sent anything since the flag was last taken.
+    has_input: AtomicBool,
 }
 
 impl Outbox {
@@ -137,6 +140,14 @@ impl Outbox {
     pub fn send_keepalive(&self) {
         self.push_frame(ServerFrame::Pong);
         self.wake_writer();
+    }
+
+    pub(super) fn set_input_flag(&self) {
+        self.has_input.store(true, Ordering::Relaxed);
+    }
+
+    pub(super) fn take_input_flag(&self) -> bool {
+        self.has_input.swap(false, Ordering::Relaxed)
     }
 
     pub fn wake_writer(&self) {

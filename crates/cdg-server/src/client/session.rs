@@ -108,6 +108,7 @@ impl Client {
             let batch = reader
                 .read_frames(&self.context.budgets, &self.outbox, is_relaying)
                 .await?;
+            self.outbox.set_input_flag();
             let frame_count = batch.frames.len();
             let exceeds_rate = !rate_limiter.try_admit_frames(frame_count);
             let is_flood = exceeds_rate && frame_count > MAX_DELAYED_FRAME_COUNT;
