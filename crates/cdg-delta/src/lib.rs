@@ -22,6 +22,7 @@ mod ids;
 mod joining;
 mod keystroke_times;
 pub mod limits;
+mod line_scan;
 mod manifest;
 mod message_group;
 mod path;

@@ -17,6 +17,7 @@ use crate::binary::{
 };
 use crate::body::{Columns, read_text, write_length_code};
 use crate::limits::MAX_CHUNK_BYTES;
+use crate::line_scan::skip_texts;
 use crate::times::{decode_times, read_time, write_time};
 use crate::{DecodeError, Operation, Run, RunHeader};
 
@@ -192,10 +193,11 @@ impl TranscriptColumns {
                 }
                 body.text.start = columns.text.len() - remaining_text.len();
                 body.operands.start = get_offset(&lengths);
-                for _ in 0..header.get_delta_count() {
-                    body.operands.end = get_offset(&lengths);
-                    read_text(&mut lengths, &mut remaining_text).ok_or(LENGTH_MISMATCH)?;
-                }
+                // The body has no length code for its last text.
+                let count = header.get_delta_count().saturating_sub(1) as usize;
+                skip_texts(&mut lengths, &mut remaining_text, count).ok_or(LENGTH_MISMATCH)?;
+                body.operands.end = get_offset(&lengths);
+                read_text(&mut lengths, &mut remaining_text).ok_or(LENGTH_MISMATCH)?;
                 body.text.end = columns.text.len() - remaining_text.len();
                 (body.tags, body.columns) = (0..0, Some(columns.clone()));
             } else {
