@@ -55,7 +55,7 @@ impl NodeBuilder {
     }
 
     fn write_checkpoint(&mut self, bytes: Bytes) -> Result<(), NodeError> {
-        self.store.storage.begin_checkpoint(0, bytes);
+        self.store.storage.begin_checkpoint(0, vec![bytes]);
         Ok(self.store.storage.run_jobs()?)
     }
 }

@@ -668,7 +668,7 @@ impl Engine {
             for append in checkpoint.journal_appends {
                 self.transfers.append_journal(storage.get_store(), append)?;
             }
-            storage.begin_checkpoint(checkpoint.id, checkpoint.bytes);
+            storage.begin_checkpoint(checkpoint.id, checkpoint.parts);
         }
         Ok(())
     }

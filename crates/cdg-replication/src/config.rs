@@ -21,6 +21,8 @@ pub(crate) const MAX_PEER_COUNT: usize = 64 * MAX_MEMBER_COUNT;
 pub(crate) const MAX_VOTER_COUNT: usize = REPLICATION_FACTOR + 1;
 /// Size limit of an append message with more than one entry.
 pub(crate) const MAX_APPEND_BYTES: usize = 512 << 10;
+/// An entry of this size belongs to a large upload. Live edits are smaller.
+pub(crate) const MIN_BACKLOG_ENTRY_BYTES: usize = 16 << 10;
 /// The Raft library counts at least 4 bytes for each entry.
 pub(crate) const MAX_APPEND_ENTRY_COUNT: usize = MAX_APPEND_BYTES / 4;
 

@@ -146,7 +146,7 @@ impl ChunkRequest {
 #[derive(Clone, Debug)]
 pub struct Checkpoint {
     pub id: u64,
-    pub bytes: Bytes,
+    pub parts: Vec<Bytes>,
     /// To be added to the applied state first.
     pub journal_appends: Vec<JournalAppend>,
 }

@@ -15,7 +15,8 @@ use std::mem;
 use cdg_wire::Version;
 
 use crate::config::{
-    DEMOTION_TICKS, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_PEER_COUNT, SUSPICION_TICKS,
+    DEMOTION_TICKS, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_PEER_COUNT, MIN_BACKLOG_ENTRY_BYTES,
+    SUSPICION_TICKS,
 };
 use crate::format::packet::{
     Envelope, Header, Message, NodeVersions, Ping, write_envelope, write_header,
@@ -27,8 +28,6 @@ use crate::membership::Membership;
 use crate::{Condition, Conditions, Config, Lane, NodeId, Output};
 
 const TARGET_PACKET_BYTES: usize = 1 << 20;
-/// An entry of this size is part of a backlog, if the node has one. Live edits are smaller.
-const MIN_BACKLOG_ENTRY_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 struct Peer {

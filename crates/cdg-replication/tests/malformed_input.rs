@@ -86,7 +86,7 @@ impl TestNode {
         }
         if needs_checkpoint {
             let checkpoint = self.replication.create_checkpoint();
-            self.stored = vec![checkpoint.bytes];
+            self.stored = vec![checkpoint.parts.concat().into()];
             self.replication.handle_checkpoint_persisted(checkpoint.id);
         }
         packets

@@ -57,7 +57,7 @@ fn write_threads(storage: &mut Storage) -> Result<()> {
         storage.get_store().put(get_shard(index), key, value);
         put_time += start_time.elapsed();
         if storage.is_checkpoint_required() || index + 1 == THREAD_COUNT {
-            storage.begin_checkpoint(0, Bytes::new());
+            storage.begin_checkpoint(0, vec![Bytes::new()]);
             storage.run_jobs()?;
             job_time += start_time.elapsed();
         }

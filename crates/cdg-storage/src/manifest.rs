@@ -49,8 +49,8 @@ pub(crate) struct Manifest {
 
 #[derive(Clone)]
 pub(crate) struct Checkpoint {
-    /// The caller's state. Empty before the first checkpoint.
-    pub bytes: Bytes,
+    /// The caller's state, in parts that are concatenated. Empty before the first checkpoint.
+    pub parts: Vec<Bytes>,
     /// The log file that starts with the first record after the checkpoint.
     pub first_log_number: u64,
 }
@@ -108,13 +108,17 @@ impl Manifest {
     }
 
     fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.checkpoint.bytes.len() + RESERVED_LAYOUT_BYTES);
+        let checkpoint_bytes: usize = self.checkpoint.parts.iter().map(Bytes::len).sum();
+        let mut bytes = Vec::with_capacity(checkpoint_bytes + RESERVED_LAYOUT_BYTES);
         bytes.extend_from_slice(&MAGIC);
         let output = &mut bytes;
         output.push(self.version);
         output.extend_from_slice(&self.log_salt.to_le_bytes());
         write_varint(output, self.checkpoint.first_log_number);
-        write_bytes(output, &self.checkpoint.bytes);
+        write_varint(output, checkpoint_bytes as u64);
+        for part in &self.checkpoint.parts {
+            output.extend_from_slice(part);
+        }
         write_varint(output, self.layout.generation);
         write_varint(output, self.layout.next_segment_number);
         write_varint(output, self.layout.layers.len() as u64);
@@ -159,7 +163,7 @@ impl Manifest {
         let log_salt = u64::from_le_bytes(reader.read_array()?);
         let checkpoint = Checkpoint {
             first_log_number: read_counter(&mut reader)?,
-            bytes: Bytes::copy_from_slice(reader.read_bytes()?),
+            parts: vec![Bytes::copy_from_slice(reader.read_bytes()?)],
         };
         let mut layout = LayoutMetadata {
             generation: read_counter(&mut reader)?,

@@ -169,7 +169,8 @@ impl Storage {
 
         let recovered = RecoveredState {
             is_new,
-            checkpoint: Some(checkpoint.bytes.clone()).filter(|bytes| !bytes.is_empty()),
+            checkpoint: Some(Bytes::from(checkpoint.parts.concat()))
+                .filter(|bytes| !bytes.is_empty()),
             records,
         };
         let mut storage = Self {
@@ -247,9 +248,9 @@ impl Storage {
         self.pending_checkpoint.is_some()
     }
 
-    /// Starts to persist the current store atomically with `bytes`, which replace all records
+    /// Starts to persist the current store atomically with `parts`, whose concatenation replaces all records
     /// appended so far. No other checkpoint may be running.
-    pub fn begin_checkpoint(&mut self, id: u64, bytes: Bytes) {
+    pub fn begin_checkpoint(&mut self, id: u64, parts: Vec<Bytes>) {
         assert!(!self.is_checkpoint_running(), "a checkpoint is running");
         let next_log_file = if self.store.has_new_tombstones() {
             NextFile::Empty
@@ -260,7 +261,7 @@ impl Storage {
         self.pending_checkpoint = Some(PendingCheckpoint {
             id,
             checkpoint: Checkpoint {
-                bytes,
+                parts,
                 first_log_number,
             },
             next_log_file,
@@ -631,7 +632,7 @@ fn initialize_directory(directory: &Directory, config: &StorageConfig, salt: u64
         version: BASE_FORMAT_VERSION,
         log_salt: salt,
         checkpoint: Checkpoint {
-            bytes: Bytes::new(),
+            parts: Vec::new(),
             first_log_number: INITIAL_LOG_NUMBER,
         },
         layout: LayoutMetadata::default(),
@@ -673,10 +674,10 @@ mod tests {
         disk.set_capacity(10 * reserve_bytes);
         let (mut storage, _) = Storage::open(config, Arc::new(disk.clone()), 7).unwrap();
         storage.get_store().put(0, "key".into(), "value".into());
-        storage.begin_checkpoint(1, "checkpoint".into());
+        storage.begin_checkpoint(1, vec!["checkpoint".into()]);
         storage.run_jobs().unwrap();
         storage.get_store().erase_key(0, b"key");
-        storage.begin_checkpoint(2, "checkpoint".into());
+        storage.begin_checkpoint(2, vec!["checkpoint".into()]);
         while storage.store.layout.get_pending_erasure_count() == 0 {
             let result = storage.poll_job().unwrap().run();
             storage.handle_job_result(result).unwrap();

@@ -27,7 +27,7 @@ fn create_value(index: u64) -> Bytes {
 }
 
 fn run_checkpoint(storage: &mut Storage) {
-    storage.begin_checkpoint(1, Bytes::from_static(b"checkpoint"));
+    storage.begin_checkpoint(1, vec![Bytes::from_static(b"checkpoint")]);
     storage.run_jobs().unwrap();
 }
 
@@ -53,7 +53,7 @@ fn create_populated_disk() -> SimulatedDisk {
     for sequence in 0..RECORD_COUNT {
         storage.append_record(sequence, vec![create_key(sequence)]);
         if sequence == RECORD_COUNT / 2 {
-            storage.begin_checkpoint(2, Bytes::from_static(b"never flushed"));
+            storage.begin_checkpoint(2, vec![Bytes::from_static(b"never flushed")]);
         }
         let result = storage.poll_job().unwrap().run();
         storage.handle_job_result(result).unwrap();
@@ -283,7 +283,7 @@ fn write_scattered_entries(
             .get_store()
             .put(0, create_key(index * 7919 % entry_count), value);
         if storage.is_checkpoint_required() {
-            storage.begin_checkpoint(1, Bytes::new());
+            storage.begin_checkpoint(1, vec![Bytes::new()]);
         }
         while let Some(job) = storage.poll_job() {
             storage.handle_job_result(job.run()).unwrap();

@@ -134,7 +134,7 @@ impl Simulation {
         if self.storage.is_checkpoint_required() && !self.storage.is_checkpoint_running() {
             let count = self.operations.len();
             self.storage
-                .begin_checkpoint(count as u64, encode_number(count));
+                .begin_checkpoint(count as u64, vec![encode_number(count)]);
         }
         self.jobs
             .extend(std::iter::from_fn(|| self.storage.poll_job()));

@@ -73,12 +73,9 @@ impl CheckpointWriter {
         self.next_group += 1;
     }
 
-    pub fn finish(mut self) -> Bytes {
-        self.output.reserve_exact(self.record.get_byte_count());
-        for part in self.record.take_parts() {
-            self.output.extend_from_slice(&part);
-        }
-        self.output.into()
+    /// Returns the parts of the checkpoint, which share the large entries.
+    pub fn finish(mut self) -> Vec<Bytes> {
+        [vec![self.output.into()], self.record.take_parts()].concat()
     }
 }
 
@@ -113,7 +110,7 @@ pub fn create_initial_checkpoint(config: &Config) -> Bytes {
         };
         writer.add_group(&base, [vote, Change::Replicas(&replicas)]);
     }
-    writer.finish()
+    writer.finish().concat().into()
 }
 
 /// Returns the shards, in ascending order, of which [`create_initial_checkpoint`] makes this node a

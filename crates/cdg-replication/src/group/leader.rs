@@ -15,12 +15,16 @@ use super::Group;
 use super::log::MAX_INFLIGHT_APPENDS;
 use super::route::Health;
 use super::witness::WitnessTimer;
-use crate::config::ANNOUNCEMENT_TICKS;
+use crate::config::{ANNOUNCEMENT_TICKS, MIN_BACKLOG_ENTRY_BYTES};
 use crate::context::Context;
 use crate::{NodeId, Output};
 
 /// A probe is repeated until it is answered, so it carries no entries beyond this size.
 const MAX_PROBE_BYTES: usize = 1 << 10;
+
+/// Followers serve and validate large entries, so for this long after one they learn of each commit at
+/// once. Otherwise that waits for the next append or heartbeat.
+const COMMIT_BROADCAST_TICKS: u64 = 5;
 
 /// The reads that share one round of heartbeats.
 struct ReadRound {
@@ -47,6 +51,8 @@ pub(super) struct Leadership {
     next_catch_up_index: u64,
     /// The commit index at the previous tick.
     pub recent_commit_index: u64,
+    /// When the last large entry stops making the leader broadcast its commits.
+    broadcast_end_tick: u64,
     pub next_handover_tick: u64,
     pub witness_timer: WitnessTimer,
     /// What the last announcement said; `None` when an announcement is due.
@@ -72,8 +78,13 @@ impl Group {
 
     /// Appends `payload` and returns its index, or `None` when the group is not serving.
     pub fn propose(&mut self, context: &mut Context, payload: Bytes) -> Option<u64> {
-        self.get_serving_leadership()?.unapplied_bytes += payload.len();
+        let leadership = self.get_serving_leadership()?;
+        leadership.unapplied_bytes += payload.len();
         context.unapplied_bytes += payload.len();
+        if payload.len() >= MIN_BACKLOG_ENTRY_BYTES {
+            leadership.broadcast_end_tick = context.tick + COMMIT_BROADCAST_TICKS;
+            self.raft.skip_bcast_commit(false);
+        }
         self.append_entry(Entry {
             data: payload,
             ..Entry::default()
@@ -208,6 +219,7 @@ impl Group {
         };
         let commit_index = self.raft.raft_log.committed;
         leadership.recent_commit_index = commit_index;
+        (self.raft).skip_bcast_commit(context.tick >= leadership.broadcast_end_tick);
         leadership.probed_followers.clear();
         // Groups are staggered, so that no tick does the periodic work of all of them.
         let is_periodic = (context.tick + u64::from(self.id)).is_multiple_of(ANNOUNCEMENT_TICKS);

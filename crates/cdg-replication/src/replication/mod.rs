@@ -372,7 +372,7 @@ impl Replication {
             .collect();
         Checkpoint {
             id,
-            bytes: writer.finish(),
+            parts: writer.finish(),
             journal_appends,
         }
     }
