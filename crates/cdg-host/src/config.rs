@@ -23,6 +23,8 @@ pub struct HostConfig {
     pub commit_window_bytes: usize,
     /// A smaller upload waits for no window.
     pub min_large_upload_bytes: usize,
+    /// A busy host validates this many of a thread's uploads at once. Followers validate the others.
+    pub local_validation_count: usize,
     /// The memory for the indexes of threads without sessions.
     pub thread_cache_bytes: usize,
     /// The memory for log entries that downloads have read.
@@ -69,6 +71,7 @@ impl Default for HostConfig {
             transfer_window_bytes: 8 << 20,
             commit_window_bytes: 4 << 20,
             min_large_upload_bytes: 16 << 10,
+            local_validation_count: 2,
             thread_cache_bytes: 128 << 20,
             entry_cache_bytes: 256 << 20,
             download_window_bytes: 16 << 20,
@@ -100,6 +103,7 @@ impl HostConfig {
             transfer_window_bytes: 2 << 10,
             commit_window_bytes: 1 << 10,
             min_large_upload_bytes: 384,
+            local_validation_count: 0,
             thread_cache_bytes: 2 << 10,
             entry_cache_bytes: 8 << 10,
             download_window_bytes: 4 << 10,
@@ -135,6 +139,9 @@ pub struct HostMetrics {
     /// The size of the blocks to which clients were referred.
     #[serde(default)]
     pub referenced_bytes: u64,
+    /// The uploads that followers have validated for this node.
+    #[serde(default)]
+    pub remote_validation_count: u64,
     pub refusal_count: u64,
     pub redirect_count: u64,
     pub cursor_mismatch_count: u64,

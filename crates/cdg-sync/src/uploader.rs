@@ -96,6 +96,8 @@ pub struct Uploader {
     has_probed: bool,
     /// Whether the next chunk starts a large backlog, which waits for the host's admission.
     needs_admission: bool,
+    /// Set when the host restarts the negotiation, as one does that takes an announced size for an offset.
+    omits_announced_size: bool,
     in_flight: VecDeque<SentFrame>,
     acknowledged_count: u64,
     /// The queue waits until these blobs are durable.
@@ -279,6 +281,7 @@ impl Uploader {
             .truncate(accepted_count.saturating_sub(self.acknowledged_count) as usize);
         self.queue.uploads.clear();
         (self.transfer, self.has_probed) = (None, false);
+        self.omits_announced_size |= retry_ms == 0;
         // The host may have refused a receipt.
         self.blobs.invalidate_results();
         match &mut self.phase {
@@ -534,7 +537,7 @@ impl Uploader {
             piece_hash: Some(hash),
             ..SentFrame::default()
         });
-        let has_size = socket.version >= Version::V4;
+        let has_size = socket.version >= Version::V4 && !self.omits_announced_size;
         socket.send_frame(&ClientFrame::Piece {
             hash,
             offset: if has_size {

@@ -8,7 +8,10 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
 
 use crate::framing::{read_thread_name, write_list, write_str};
-use crate::{BlobOperation, BlobResult, MAX_ITEM_COUNT, ShardId, ThreadName};
+use crate::{
+    BlobOperation, BlobResult, ContentHash, MAX_ITEM_COUNT, RunSummary, ShardId, ThreadName,
+    read_ranges, write_ranges,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -40,6 +43,13 @@ pub enum Request {
         project: Arc<str>,
         operations: Vec<BlobOperation>,
     },
+    /// A host asks a follower to validate an upload, whose pieces it has replicated.
+    ValidateChunk {
+        thread: ThreadName,
+        item_number: u64,
+        byte_count: u32,
+        hash: ContentHash,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +67,9 @@ pub enum Response {
     Blobs(Vec<BlobResult>),
     /// Nothing was written, because the stored revision is this one and not `expected_revision`.
     RevisionMismatch(u64),
+    /// The summary of a valid chunk without redactions and blobs, and the time of its first run. With
+    /// `None`, the host validates the chunk itself.
+    ValidChunk(Option<Box<(RunSummary, u64)>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -121,6 +134,18 @@ impl Request {
                     write_str(output, thread.as_str());
                 }
             }
+            Self::ValidateChunk {
+                thread,
+                item_number,
+                byte_count,
+                hash,
+            } => {
+                output.push(16);
+                write_str(output, thread.as_str());
+                write_varint(output, *item_number);
+                write_varint(output, (*byte_count).into());
+                output.extend_from_slice(hash);
+            }
             Self::Admin(payload) => {
                 output.push(6);
                 write_bytes(output, payload);
@@ -153,6 +178,12 @@ impl Request {
                     .transpose()?,
                 thread: (tag >= 9).then(|| read_thread_name(reader)).transpose()?,
             },
+            16 => Self::ValidateChunk {
+                thread: read_thread_name(reader)?,
+                item_number: reader.read_varint()?,
+                byte_count: reader.read_u32()?,
+                hash: reader.read_array()?,
+            },
             _ => return Err(DecodeError::Invalid("unknown request tag")),
         })
     }
@@ -162,6 +193,14 @@ impl Response {
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         match self {
             Self::Done => output.push(0),
+            Self::ValidChunk(None) => output.push(16),
+            Self::ValidChunk(Some(result)) => {
+                let (summary, time_ms) = &**result;
+                output.push(17);
+                write_ranges(output, &summary.ranges);
+                summary.write_dependencies(output);
+                write_varint(output, *time_ms);
+            }
             Self::RevisionMismatch(revision) => {
                 output.push(5);
                 write_varint(output, *revision);
@@ -216,6 +255,12 @@ impl Response {
             },
             4 => Self::Admin(source.slice_ref(reader.read_bytes()?)),
             5 => Self::RevisionMismatch(reader.read_varint()?),
+            16 => Self::ValidChunk(None),
+            17 => {
+                let ranges = read_ranges(reader)?;
+                let summary = RunSummary::read_dependencies(reader, ranges)?;
+                Self::ValidChunk(Some((summary, reader.read_varint()?).into()))
+            }
             _ => return Err(DecodeError::Invalid("unknown response tag")),
         })
     }

@@ -56,6 +56,7 @@ impl Host {
                     .handle_job_output(context, &self.shard_host.threads, output)
             }
             JobOutput::Blob(output) => self.blobs.handle_job_output(context, output),
+            JobOutput::Validation(output) => self.finish_validation_job(output),
             JobOutput::Request(output) => self.finish_request_job(output),
         }
         self.dispatch_events();

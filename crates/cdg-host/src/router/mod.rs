@@ -4,6 +4,7 @@ mod frames;
 mod jobs;
 mod replication;
 mod requests;
+mod validations;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use cdg_wire::{
 
 pub use self::jobs::{HostJob, HostJobResult};
 use self::requests::RequestJobOutput;
+use self::validations::{ValidationJobOutput, WaitingValidations};
 use crate::ConnectionId;
 use crate::admission::Waiter;
 use crate::blobs::{BlobEvent, BlobJobOutput, BlobService};
@@ -30,6 +32,7 @@ enum JobOutput {
     Download(DownloadJobOutput),
     Blob(BlobJobOutput),
     Request(RequestJobOutput),
+    Validation(ValidationJobOutput),
 }
 
 /// In each turn of its loop, the driver passes inputs to the `handle_*` methods, calls
@@ -40,6 +43,7 @@ pub struct Host {
     distributor: Distributor,
     blobs: BlobService,
     jobs: JobQueues<JobOutput>,
+    waiting_validations: WaitingValidations,
 }
 
 impl Host {
@@ -49,6 +53,7 @@ impl Host {
             distributor: Distributor::new(&config),
             blobs: BlobService::new(config.shard_count),
             jobs: JobQueues::default(),
+            waiting_validations: WaitingValidations::new(),
             context: Context::new(config),
         }
     }
@@ -102,7 +107,10 @@ impl Host {
 
     /// Reports the result of a [`HostOutput::Forward`].
     pub fn handle_forwarded(&mut self, id: u64, result: Result<Response, Refusal>) {
-        self.blobs.handle_forwarded(&mut self.context, id, result);
+        match ShardHost::is_validation_request(id) {
+            true => (self.shard_host).finish_remote_validation(&mut self.context, id, result),
+            false => self.blobs.handle_forwarded(&mut self.context, id, result),
+        }
         self.dispatch_events();
     }
 
@@ -164,6 +172,7 @@ impl Host {
             .retry_read_requests(&mut context.outbox, now_ms);
         self.distributor
             .handle_tick(context, &self.shard_host.threads);
+        self.expire_waiting_validations();
         self.dispatch_events();
     }
 

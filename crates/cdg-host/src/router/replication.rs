@@ -78,6 +78,7 @@ impl Host {
             return;
         };
         if !state.is_leader {
+            self.start_applied_validations(shard, batch);
             self.distributor
                 .handle_follower_write(&self.shard_host.threads, shard);
             if batch.purge {

@@ -11,6 +11,7 @@ use crate::blobs::check_stored_erasures;
 use crate::catalog::{self, ThreadStatus};
 use crate::deletion::read_first_actors;
 use crate::fingerprints::FingerprintChange;
+use crate::items::StagedItem;
 use crate::jobs::{BACKGROUND_QUEUE, Job, JobClass};
 use crate::log_reader::LogReader;
 use crate::pieces::list_staging_threads;
@@ -56,6 +57,20 @@ impl Host {
                 operations,
             );
         }
+        if let Request::ValidateChunk {
+            thread,
+            item_number,
+            byte_count,
+            hash,
+        } = request
+        {
+            let item = StagedItem {
+                hash,
+                number: item_number,
+                byte_count: byte_count as usize,
+            };
+            return self.handle_validation_request((connection, id), thread, item);
+        }
         let result = self.route_request(connection, &request).and_then(|shard| {
             self.context
                 .queue_client_read(shard, connection, ClientRead::Request { id, request })
@@ -89,7 +104,7 @@ impl Host {
                     "shard {shard} is not below the shard count {shard_count}"
                 )));
             }
-            Request::Admin(_) | Request::Blobs { .. } => {
+            Request::Admin(_) | Request::Blobs { .. } | Request::ValidateChunk { .. } => {
                 return Err(Refusal::Invalid(
                     "this node serves no administrative requests".into(),
                 ));
@@ -155,7 +170,7 @@ impl Host {
                         staging_threads,
                     })
                 }
-                Request::Admin(_) | Request::Blobs { .. } => {
+                Request::Admin(_) | Request::Blobs { .. } | Request::ValidateChunk { .. } => {
                     unreachable!("route_request refuses these requests")
                 }
             },

@@ -24,6 +24,7 @@ mod thread;
 mod thread_table;
 mod upload_state;
 mod uploads;
+mod validations;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -44,6 +45,7 @@ pub(crate) use self::thread::Thread;
 pub(crate) use self::thread_table::ThreadTable;
 use self::upload_state::StepEvent;
 pub(crate) use self::upload_state::UploadStep;
+use self::validations::RemoteValidations;
 use crate::context::Context;
 use crate::jobs::JobClass;
 use crate::log_reader::LogReader;
@@ -62,6 +64,7 @@ pub(crate) struct ShardHost {
     /// The threads that may have unfinished uploads in pieces.
     staging_threads: BTreeSet<ThreadId>,
     fingerprint_sets: FingerprintSets,
+    validations: RemoteValidations,
     join_queue: JoinQueue,
     migrations: MigrationQueue,
     events: VecDeque<ShardEvent>,
@@ -80,6 +83,7 @@ impl ShardHost {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.expire_pieces(context);
+        self.expire_remote_validations(context);
         self.start_join(context);
         self.continue_migrations(context);
         for thread in self.negotiating_threads.clone() {
@@ -113,6 +117,9 @@ impl ShardHost {
                 self.close_on_refusal(context, connection, result);
             }
             ThreadJobOutput::Step(connection, event) => {
+                if let StepEvent::Validated { is_local: true, .. } = event {
+                    self.threads[id].validation_count -= 1;
+                }
                 self.resume_step(context, connection, event)
             }
             ThreadJobOutput::Rewritten(rewrite) => self.continue_rewrite(context, id, rewrite),

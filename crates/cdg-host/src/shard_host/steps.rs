@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::entry::ENTRY_OVERHEAD_BYTES;
 use crate::jobs::JobClass;
 use crate::log_reader::LogReader;
+use crate::pieces::UploadedChunk;
 use crate::{ConnectionId, ThreadId};
 
 /// The most pieces that an announced chunk counts as, which is what a client sends without a reply.
@@ -214,8 +215,14 @@ impl ShardHost {
         match event {
             StepEvent::Admitted(step) => self.run_step(context, connection, *step),
             StepEvent::ChunkReadable(chunk, ChunkPurpose::Append(proofs)) => {
-                self.validate_chunk(connection, chunk, proofs)
+                self.start_validation(context, connection, chunk, proofs)
             }
+            StepEvent::FollowerAnswered(item, proofs, confirmation) => self.validate_chunk(
+                connection,
+                UploadedChunk::Staged(item),
+                proofs,
+                confirmation,
+            ),
             StepEvent::ChunkReadable(chunk, ChunkPurpose::Backfill(offset)) => {
                 self.check_backfill(context, connection, offset, chunk)
             }
@@ -223,6 +230,7 @@ impl ShardHost {
                 item,
                 proofs,
                 result: Ok(Some(upload)),
+                ..
             } => self.accept_upload(context, connection, *upload, item, proofs),
             StepEvent::Validated { item, result, .. } => {
                 self.discard_item(context, connection, item)?;

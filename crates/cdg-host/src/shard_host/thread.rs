@@ -60,6 +60,8 @@ pub(crate) struct Thread {
     pub(super) pending: VecDeque<PendingWrite>,
     /// The size of the proposed writes and of the uploads that wait to be proposed.
     pub pending_bytes: usize,
+    /// The uploads that this node's jobs are validating.
+    pub(super) validation_count: usize,
     pub(super) rewrite: RewriteState,
     pub sessions: BTreeSet<ConnectionId>,
     pub(super) negotiation: Negotiation,
@@ -88,6 +90,7 @@ impl Thread {
             state_hashes: BTreeMap::new(),
             pending: VecDeque::new(),
             pending_bytes: 0,
+            validation_count: 0,
             rewrite: RewriteState::default(),
             sessions: BTreeSet::new(),
             negotiation: Negotiation::default(),

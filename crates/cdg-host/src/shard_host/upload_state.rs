@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use cdg_delta::Run;
 use cdg_wire::{
-    BlobReceipt, ContentHash, DeltaRange, Refusal, RunDigest, Upload, UploaderRecord, Uploaders,
-    ValidUpload,
+    BlobReceipt, ContentHash, DeltaRange, Refusal, RunDigest, RunSummary, Upload, UploaderRecord,
+    Uploaders, ValidUpload,
 };
 
 use crate::admission::{Grant, Stage, WriteClass};
@@ -131,9 +131,13 @@ pub(crate) enum StepEvent {
     Admitted(Box<UploadStep>),
     /// A job can read the chunk.
     ChunkReadable(UploadedChunk, ChunkPurpose),
+    /// With the follower's confirmation, if it has sent one in time.
+    FollowerAnswered(StagedItem, UploadProofs, Option<Box<(RunSummary, u64)>>),
     Validated {
         item: Option<StagedItem>,
         proofs: UploadProofs,
+        /// Whether the job has counted in the thread's `validation_count`.
+        is_local: bool,
         /// `None` if the pieces of the chunk were erased.
         result: Result<Option<Box<ValidUpload>>, Refusal>,
     },

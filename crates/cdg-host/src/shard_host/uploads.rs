@@ -48,28 +48,6 @@ impl ShardHost {
         self.continue_step(context, connection, event)
     }
 
-    pub(super) fn validate_chunk(
-        &mut self,
-        connection: ConnectionId,
-        chunk: UploadedChunk,
-        proofs: UploadProofs,
-    ) -> Result<(), Refusal> {
-        let (class, item) = (chunk.get_job_class(), chunk.get_item());
-        self.wait_for_job(connection, class, move |log| {
-            let result = chunk.read_chunk(log).and_then(|chunk| {
-                Ok(chunk
-                    .map(ValidUpload::from_chunk)
-                    .transpose()?
-                    .map(Box::new))
-            });
-            StepEvent::Validated {
-                item,
-                proofs,
-                result,
-            }
-        })
-    }
-
     pub(super) fn accept_upload(
         &mut self,
         context: &mut Context,

@@ -446,7 +446,11 @@ impl World {
                 match frame {
                     ClientFrame::Hello { token, version } => {
                         let (user, role) = token.split_once(':').unwrap();
-                        let roles = [("project".to_owned(), role.parse().unwrap())].into();
+                        let project = match user {
+                            cdg_wire::NODE_USER => cdg_wire::ALL_PROJECTS,
+                            _ => "project",
+                        };
+                        let roles = [(project.to_owned(), role.parse().unwrap())].into();
                         host.handle_connect(
                             id,
                             Arc::new(Identity {

@@ -1,7 +1,11 @@
 //! Large deltas travel and are stored in pieces.
 
+use cdg_delta::Chunk;
 use cdg_host::store::ShardReader;
-use cdg_wire::{ClientFrame, MAX_PIECE_BYTES, Request, ServerFrame, Upload, get_thread_shard};
+use cdg_wire::{
+    ClientFrame, MAX_PIECE_BYTES, Refusal, Request, Response, RunSummary, ServerFrame, Upload,
+    compute_content_hash, get_thread_shard,
+};
 
 use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World, parse_name};
 use crate::validation::upload_runs;
@@ -32,6 +36,51 @@ fn large_delta_resumes_at_a_byte_offset_in_both_directions() {
     }
     assert!(world.max_batch_bytes < MAX_PIECE_BYTES + 1024);
     world.assert_convergence();
+}
+
+#[test]
+fn follower_confirms_only_valid_pieces_and_only_to_a_node() {
+    let run = Writer::new(1).write_random_message(5000);
+    let summary = RunSummary::from_runs(std::slice::from_ref(&run)).unwrap();
+    let confirmation = Some((summary, run.header.time_ms).into());
+    let valid_bytes = Chunk::encode(&[run]).as_bytes().clone();
+    let truncated_bytes = valid_bytes.slice(..valid_bytes.len() - 1);
+    for (bytes, hashed_bytes, expected) in [
+        (&valid_bytes, &valid_bytes, confirmation),
+        (&valid_bytes, &truncated_bytes, None),
+        (&truncated_bytes, &truncated_bytes, None),
+    ] {
+        let (mut world, hash) = (World::new(), compute_content_hash(hashed_bytes));
+        let request = Request::ValidateChunk {
+            thread: parse_name(THREAD),
+            item_number: 0,
+            byte_count: bytes.len() as u32,
+            hash,
+        };
+        let result = world.send_request(WRITER_TOKEN, request.clone());
+        assert!(matches!(result, Err(Refusal::Unauthorized(_))));
+
+        let mut session = world.open_raw_session(WRITER_TOKEN);
+        let leader = std::mem::replace(&mut world.leader, 1);
+        let mut follower = world.connect_raw("node:admin");
+        world.leader = leader;
+        let frame = ClientFrame::Request { id: 1, request };
+        assert_eq!(world.exchange_frames(&mut follower, frame.clone()), []);
+        let (offset, bytes) = (0, bytes.clone());
+        world.exchange_frames(
+            &mut session,
+            ClientFrame::Piece {
+                hash,
+                offset,
+                bytes,
+            },
+        );
+        let result = Ok(Response::ValidChunk(expected));
+        let expected_frames = [ServerFrame::Response { id: 1, result }];
+        assert_eq!(world.receive_frames(&mut follower), expected_frames);
+        // This request follows the pieces.
+        assert_eq!(world.exchange_frames(&mut follower, frame), expected_frames);
+    }
 }
 
 fn upload_secret_piece(world: &mut World, next_frame: Option<ClientFrame>) -> Vec<ServerFrame> {

@@ -140,6 +140,12 @@ fn list_client_frames() -> Vec<ClientFrame> {
             is_active: true,
             expected_revision: Some(2),
         },
+        Request::ValidateChunk {
+            thread: thread.clone(),
+            item_number: 1 << 40,
+            byte_count: 620_000,
+            hash: [7; 16],
+        },
         Request::DeleteThread { thread },
         Request::SetFingerprint {
             shard: 1,
@@ -316,6 +322,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
     let responses = [
         Response::Admin(Bytes::from("{}")),
         Response::Done,
+        Response::ValidChunk(None),
         Response::RevisionMismatch(300),
         Response::Threads {
             shard_count: 256,

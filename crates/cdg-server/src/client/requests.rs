@@ -17,6 +17,7 @@ use crate::inbox::Event;
 use crate::refusal::create_retry_refusal;
 
 const TYPICAL_LIST_BYTES: usize = 64 << 10;
+const TYPICAL_SUMMARY_BYTES: usize = 4 << 10;
 /// Approximates the memory of a running request, apart from its payload.
 const REQUEST_OVERHEAD_BYTES: usize = 1024;
 /// A request up to this size may take all of its connection's exempt budget. A batch of reads fits.
@@ -138,6 +139,7 @@ fn get_max_response_bytes(request: &Request) -> usize {
             .map(BlobOperation::get_max_result_bytes)
             .sum(),
         Request::Admin(_) => MAX_PAGE_BYTES,
+        Request::ValidateChunk { .. } => TYPICAL_SUMMARY_BYTES,
         _ => TYPICAL_LIST_BYTES,
     }
 }

@@ -86,6 +86,11 @@ fn list_client_counters(metrics: &NodeMetrics, counters: &Counters) -> Vec<Sampl
             host.duplicate_run_count,
         ),
         (
+            "remote_validations_total",
+            "Uploads that followers validated for this node",
+            host.remote_validation_count,
+        ),
+        (
             "downloaded_bytes_total",
             "Bytes of deltas and blobs sent to clients",
             host.downloaded_bytes,

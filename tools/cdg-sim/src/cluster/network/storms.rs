@@ -57,6 +57,7 @@ struct Outcome {
     live_ms: u64,
     uploaded_bytes: u64,
     refusal_count: u64,
+    remote_validation_count: u64,
 }
 
 struct Replica {
@@ -286,6 +287,7 @@ fn run_storm(storm: Storm, seed: u64, configure: impl Fn(&mut NodeConfig)) -> Ou
     }
     for metrics in cluster.list_metrics() {
         outcome.uploaded_bytes += metrics.host.uploaded_bytes;
+        outcome.remote_validation_count += metrics.host.remote_validation_count;
         outcome.refusal_count += metrics.host.refusal_count;
     }
     outcome
@@ -314,6 +316,46 @@ fn uploads_go_first_and_live_edits_pass_a_storm() {
         control.live_ms > 2 * outcome.live_ms,
         "{outcome:?}; without the windows {control:?}"
     );
+}
+
+#[test]
+fn followers_validate_the_uploads_of_a_busy_host() {
+    let storm = Storm {
+        replica_count: 40,
+        keystroke_count: 10_000,
+        transcript_bytes: 300_000,
+        encoding_ms: 0,
+        link_bytes_per_second: 400_000_000,
+        ends_with_uploads: true,
+    };
+    let outcome = run_storm(storm, 0, |config| config.host.local_validation_count = 0);
+    assert!(outcome.remote_validation_count >= 30, "{outcome:?}");
+    let control = run_storm(storm, 0, |config| {
+        config.host.local_validation_count = usize::MAX
+    });
+    assert_eq!(control.remote_validation_count, 0);
+    // No request has waited for a heartbeat or for its timeout.
+    assert!(
+        outcome.acknowledged_ms < control.acknowledged_ms + 30,
+        "{outcome:?}; on the host alone {control:?}"
+    );
+}
+
+#[test]
+fn backlogs_smaller_than_a_piece_wait_and_are_not_refused() {
+    let storm = Storm {
+        replica_count: 200,
+        keystroke_count: 15_000,
+        transcript_bytes: 170_000,
+        encoding_ms: 0,
+        link_bytes_per_second: 400_000_000,
+        ends_with_uploads: true,
+    };
+    // The backlogs are three times what a thread may have pending.
+    let outcome = run_storm(storm, 0, |config| config.host.max_pending_bytes = 24 << 20);
+    assert_eq!(outcome.refusal_count, 0);
+    let link_ms = 2 * outcome.uploaded_bytes * 1000 / storm.link_bytes_per_second;
+    assert!(outcome.acknowledged_ms < 2 * link_ms, "{outcome:?}");
 }
 
 #[test]
@@ -352,6 +394,16 @@ fn measure_large_storms() {
             Storm {
                 replica_count: 48,
                 ends_with_uploads: false,
+                ..mixed
+            },
+        ),
+        (
+            "mixed uploads of 1,000 replicas",
+            Storm {
+                replica_count: 1000,
+                keystroke_count: 15_000,
+                transcript_bytes: 171_000,
+                encoding_ms: 30,
                 ..mixed
             },
         ),
