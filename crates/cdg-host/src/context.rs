@@ -3,11 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cdg_wire::{ClusterIdentity, Identity, Refusal, Response, ServerFrame, ShardId, Version};
+use cdg_wire::{
+    ClusterIdentity, Identity, Refusal, Response, ServerFrame, ShardId, ThreadName, Version,
+};
 use rustc_hash::FxHashMap;
 
 use crate::ConnectionId;
 use crate::admission::AdmissionController;
+use crate::audit::{AuditAction, AuditEvent};
 use crate::config::HostConfig;
 use crate::outbox::{HostOutput, Outbox};
 use crate::shards::{ClientRead, Completion, ConfirmedRead, NO_LEADER_RETRY_DELAY_MS, ShardTable};
@@ -73,6 +76,25 @@ impl Context {
 
     pub fn get_unix_ms(&self) -> u64 {
         (self.config.get_unix_ms).map_or(self.now_ms, |get_unix_ms| get_unix_ms())
+    }
+
+    /// Adds an event to `batch`. A host without a wall clock, as in the simulator, keeps no audit log.
+    pub fn write_audit_event(
+        &self,
+        batch: &mut WriteBatch,
+        user: Arc<str>,
+        action: AuditAction,
+        thread: &ThreadName,
+    ) {
+        if let Some(get_unix_ms) = self.config.get_unix_ms {
+            let event = AuditEvent {
+                time_ms: get_unix_ms(),
+                user,
+                action,
+                thread: Some(thread.to_string()),
+            };
+            event.add_to_batch(batch);
+        }
     }
 
     pub fn get_cluster(&self) -> Result<ClusterIdentity, Refusal> {

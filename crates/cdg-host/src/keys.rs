@@ -6,6 +6,7 @@
 //! 'n' thread                        catalog record
 //! 't' thread 0 kind number          see ThreadKey; numbers are big-endian
 //! 't' thread 0 'p' item end_byte    piece of a large chunk
+//! "ua" hour hash                    see the module `audit`
 //! 'w' thread 0 kind number          empty: that key of the thread has background work
 //! 'A', 'B', 'C', 'b'                blobs: see the module `blobs`
 //! 'z'                               erasure version

@@ -16,6 +16,7 @@
 //! and decode no chunk. Jobs do, with the functions of the other top-level modules.
 
 mod admission;
+pub mod audit;
 mod backfill;
 mod blobs;
 mod catalog;

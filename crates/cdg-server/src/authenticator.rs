@@ -26,6 +26,7 @@ use crate::counters::Counters;
 use crate::delegated_tokens::{Claims, DelegatedToken, DelegationRequest, TokenSigner};
 use crate::refusal::create_retry_refusal;
 use crate::token_quorum;
+use crate::token_verifiers::{Credential, TokenVerifiers};
 use crate::tokens::{CACHE_LIFETIME, TokenCopy, TokenRecord, get_unix_time};
 use crate::{AdminTokenRecord, DRILL_TOKEN_PREFIX, ServerError, TokenHash};
 
@@ -133,7 +134,7 @@ pub(crate) struct Authenticator {
     pub cluster_hash: ClusterHash,
     pub restore_id: u64,
     pub admin_token: CurrentAdminToken,
-    node_token_hashes: Vec<TokenHash>,
+    verifiers: TokenVerifiers,
     is_drill: bool,
     client_config: ServerConfig,
     signer: TokenSigner,
@@ -146,7 +147,6 @@ impl Authenticator {
     pub fn new(config: &Config, counters: Arc<Counters>) -> Result<Self, ServerError> {
         let client_config = config.create_client_config()?;
         let client = AdminClient::new(client_config.clone(), SHARD_TIMEOUT)?;
-        let node_tokens = config.get_member_secrets().list_node_tokens();
         let refresher = Arc::new(
             Refresher {
                 client,
@@ -159,10 +159,7 @@ impl Authenticator {
             cluster_hash: ClusterHash::compute(&config.get_cluster_id().0),
             restore_id: u64::from_le_bytes(config.restore_id.0),
             admin_token: CurrentAdminToken::load(config)?,
-            node_token_hashes: node_tokens
-                .iter()
-                .map(|token| TokenHash::compute(token))
-                .collect(),
+            verifiers: TokenVerifiers::new(&config.get_member_secrets()),
             is_drill: config.is_drill,
             signer: TokenSigner::new(&config.get_member_secrets()),
             cache: RwLock::default(),
@@ -174,8 +171,8 @@ impl Authenticator {
     pub async fn authenticate(self: &Arc<Self>, token: &str) -> Result<Grant, Refusal> {
         let drill_token = token.strip_prefix(DRILL_TOKEN_PREFIX);
         let token = drill_token.unwrap_or(token);
-        let is_node = TokenHash::compute_alternatives(token)
-            .any(|hash| self.node_token_hashes.contains(&hash));
+        let credential = self.verifiers.verify_token(token);
+        let is_node = matches!(credential, Ok(Credential::Node));
         // The refusal is temporary, so that the client continues with its other servers.
         if self.is_drill != drill_token.is_some() && !is_node {
             return Err(create_retry_refusal(match self.is_drill {
@@ -187,13 +184,20 @@ impl Authenticator {
                 ),
             }));
         }
-        if is_node {
-            return Ok(Grant::new_permanent(Identity::new_admin(NODE_USER).into()));
-        }
-        let Some(delegation) = self.signer.verify_token(token) else {
-            return self.verify_stored_token(TokenHash::compute(token)).await;
+        let (claims, thread) = match credential.map_err(|reason| self.refuse_token(reason))? {
+            Credential::Node => {
+                return Ok(Grant::new_permanent(Identity::new_admin(NODE_USER).into()));
+            }
+            Credential::Stored { hash, advice } => {
+                return match (self.verify_stored_token(hash).await, advice) {
+                    (Err(Refusal::Unauthorized(reason)), Some(advice)) => {
+                        Err(Refusal::Unauthorized(format!("{reason}; {advice}")))
+                    }
+                    (result, _) => result,
+                };
+            }
+            Credential::Delegated(claims, thread) => (claims, thread),
         };
-        let (claims, thread) = delegation.map_err(|reason| self.refuse_token(reason))?;
         let lifetime = Duration::from_millis(claims.expires_ms).saturating_sub(get_unix_time());
         if lifetime.is_zero() {
             return Err(self.refuse_token("the token has expired"));
@@ -230,8 +234,8 @@ impl Authenticator {
         }
         grant.identity.check_thread_role(&name, role)?;
         let secret = token.strip_prefix(DRILL_TOKEN_PREFIX).unwrap_or(&token);
-        let root = match self.signer.verify_token(secret) {
-            Some(Ok((parent, _))) => parent.root,
+        let root = match self.verifiers.verify_token(secret) {
+            Ok(Credential::Delegated(parent, _)) => parent.root,
             _ => TokenHash::compute(secret),
         };
         let lifetime =

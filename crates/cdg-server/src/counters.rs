@@ -36,6 +36,7 @@ pub(crate) struct Counters {
     /// When each user last connected with a client below the latest version.
     pub outdated_clients: Mutex<BTreeMap<Arc<str>, SystemTime>>,
     pub authentication_failures: Counter,
+    pub dropped_audit_events: Counter,
     pub peer_handshake_failures: Counter,
     pub dropped_packets: Counter,
     pub peer_sent_bytes: Counter,

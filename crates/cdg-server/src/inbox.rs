@@ -162,7 +162,7 @@ impl Inbox {
     }
 }
 
-async fn wait_for_reply<T>(result: oneshot::Receiver<T>) -> Result<T, Refusal> {
+pub(crate) async fn wait_for_reply<T>(result: oneshot::Receiver<T>) -> Result<T, Refusal> {
     result
         .await
         .map_err(|_| create_retry_refusal("the node is stopping"))

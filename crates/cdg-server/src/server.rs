@@ -12,6 +12,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::admin::AdminService;
+use crate::audit::ReadRecorder;
 use crate::authenticator::Authenticator;
 use crate::client::{Backend, ClientContext, serve_clients};
 use crate::config::Config;
@@ -98,9 +99,28 @@ pub fn run_server(
         inbox: inbox.clone(),
         counters: counters.clone(),
     });
+    let certificate_pin = tls.as_ref().and_then(|tls| tls.certificate_pin.clone());
+    let routes = Routes::new(config.shard_count);
+    let links: Arc<Links> = Links::new(tls.clone(), config.address_map.clone()).into();
+    let [forwarder, index_forwarder, probe_forwarder, audit_forwarder] =
+        std::array::from_fn(|_| {
+            let (_runtime, token) = (
+                client_runtime.enter(),
+                config.get_member_secrets().derive_node_token(),
+            );
+            RequestForwarder::new(links.clone(), routes.clone(), ClientHello::new(&token))
+        });
+    let audit = ReadRecorder::new(
+        inbox.clone(),
+        audit_forwarder,
+        counters.clone(),
+        client_runtime.handle().clone(),
+        config.shard_count,
+    );
     let threads = Arc::new(ClusterThreads::new(
         config,
         authenticator.clone(),
+        audit.clone(),
         create_viewer_command,
     )?);
     let http_context = Arc::new(HttpContext {
@@ -110,16 +130,6 @@ pub fn run_server(
         counters: counters.clone(),
         threads: threads.clone(),
         is_stopping: false.into(),
-    });
-    let certificate_pin = tls.as_ref().and_then(|tls| tls.certificate_pin.clone());
-    let routes = Routes::new(config.shard_count);
-    let links: Arc<Links> = Links::new(tls.clone(), config.address_map.clone()).into();
-    let [forwarder, index_forwarder, probe_forwarder] = std::array::from_fn(|_| {
-        let (_runtime, token) = (
-            client_runtime.enter(),
-            config.get_member_secrets().derive_node_token(),
-        );
-        RequestForwarder::new(links.clone(), routes.clone(), ClientHello::new(&token))
     });
     let redaction = RedactionService::start(
         config,
@@ -149,6 +159,7 @@ pub fn run_server(
             )
             .into(),
             redaction,
+            audit,
             certificate_pin,
             probes,
             restore_id: u64::from_le_bytes(config.restore_id.0),
@@ -185,7 +196,7 @@ pub fn run_server(
     client_runtime.spawn(serve_clients(client_listener, client_context.clone()));
     client_runtime.spawn(serve_http(
         http_listener,
-        create_router(http_context.clone()),
+        create_router(http_context.clone()).merge(crate::sign_on::create_router(config)?),
         client_context,
     ));
     if let Some((tls, files)) = tls.zip(config.tls.clone()) {

@@ -93,7 +93,7 @@ impl Tls {
         let pin_verifier = (certificate_pin.as_ref())
             .map(|pin| Arc::new(AuthorityVerifier::from_pin(pin, algorithms)));
         let client = ClientConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?
+            .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(verifier.clone())
             .with_no_client_auth();
@@ -104,7 +104,7 @@ impl Tls {
             pinned_authority,
         });
         let mut server = ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
+            .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_no_client_auth()
             .with_cert_resolver(identity.clone());
         server.send_tls13_tickets = 0;

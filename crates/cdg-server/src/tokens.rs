@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! "ug" + generation + hash   an AdminTokenRecord as JSON
+//! "uo"                the SignOnSettings as JSON
 //! "ur" + token hash   a TokenRecord as JSON
 //! "uv"                random bytes that change with every write, so that nodes poll only this key
 //! "ux" + token hash   the hash of a revoked token; it overrides a record that a delayed request stores
@@ -17,11 +18,14 @@ use cdg_node::ShardId;
 use cdg_wire::Identity;
 use serde::{Deserialize, Serialize};
 
+use crate::sign_on::SignOnSettings;
 use crate::{AdminTokenRecord, TokenHash};
 
 pub(crate) type KeyRange = Range<&'static [u8]>;
 
 pub(crate) const TOKEN_SHARD: ShardId = 0;
+pub(crate) const FIRST_CLUSTER_KEY: &[u8] = b"u";
+pub(crate) const SIGN_ON_KEYS: KeyRange = b"uo"..b"up";
 pub(crate) const ADMIN_KEYS: KeyRange = b"ug"..b"uh";
 pub(crate) const RECORD_KEYS: KeyRange = b"ur"..b"us";
 pub(crate) const REVOCATION_KEYS: KeyRange = b"ux"..b"uy";
@@ -46,6 +50,9 @@ pub struct TokenRecord {
     /// While this is set, `expires_ms` is 0, so that releases without the field refuse the token too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub suspension: Option<Suspension>,
+    /// Whether the identity provider has confirmed `identity`. Such a record is deleted after it expires.
+    #[serde(default)]
+    pub is_sign_on: bool,
 }
 
 /// Marks a token that may have been replaced after the backup from which it was restored.
@@ -79,6 +86,7 @@ impl TokenRecord {
             is_configured: false,
             is_ordinary: true,
             suspension: None,
+            is_sign_on: false,
         }
     }
 
@@ -91,6 +99,27 @@ impl TokenRecord {
 pub(crate) fn create_put_batch(record: &TokenRecord) -> WriteBatch {
     let mut batch = create_version_batch();
     batch.put(create_record_key(record.hash), encode_record(record));
+    batch
+}
+
+/// Adds to `batch` the deletion of the expired tokens among `records` that are from a sign-on.
+pub(crate) fn delete_expired_sign_ons(batch: &mut WriteBatch, records: &[TokenRecord]) {
+    for record in records {
+        if record.is_sign_on && record.get_remaining_lifetime() == Some(Duration::ZERO) {
+            batch.delete(create_record_key(record.hash));
+        }
+    }
+}
+
+pub(crate) fn create_sign_on_batch(settings: Option<&SignOnSettings>) -> WriteBatch {
+    let mut batch = WriteBatch::default();
+    match settings.map(serde_json::to_vec) {
+        Some(value) => batch.put(
+            SIGN_ON_KEYS.start,
+            value.expect("settings are serializable"),
+        ),
+        None => batch.delete(SIGN_ON_KEYS.start),
+    }
     batch
 }
 

@@ -1,5 +1,6 @@
 // Runs `cdg` in a temporary home directory. `CDG_BINARY` names the program.
 
+import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import {
@@ -92,6 +93,28 @@ export class Workspace {
     };
     this.cleanups.push(stopProcess);
     return { child, readLine, stopProcess };
+  }
+
+  /**
+   * Starts `cdg login --oidc` for a user with another home directory and no program that opens a browser.
+   * @param {string[]} options
+   */
+  async startLogin(...options) {
+    const env = { HOME: mkdtempSync(join(this.home, "user-")), PATH: this.directory };
+    const server = `--server=${this.environment.CDG_SERVER}`;
+    const result = promisify(execFile)(BINARY, ["login", "--oidc", server, ...options], { env });
+    this.cleanups.push(() => result.child.kill());
+    result.catch(() => {});
+    let output = "";
+    result.child.stderr?.on("data", (data) => {
+      output += data;
+    });
+    const url = await waitUntil(() => output.match(/(http\S+)\n/)?.[1] ?? assert.fail(output));
+    const runCdg = async (/** @type {string[]} */ ...commandArguments) => {
+      await result;
+      return (await promisify(execFile)(BINARY, commandArguments, { env })).stdout;
+    };
+    return { url, input: result.child.stdin, runCdg };
   }
 
   /** Starts `cdg rpc`, and returns a function that calls its methods. */

@@ -37,7 +37,7 @@ export function hasErrorKind(error: unknown, kind: string): error is ApiError {
 type RequestOptions = { token?: string; signal?: AbortSignal };
 
 export async function postJson<Result>(
-  endpoint: "user" | "threads" | "search" | "checkout" | "query",
+  endpoint: "user" | "sign-on" | "threads" | "search" | "checkout" | "query",
   body: object,
   { token = localStorage.getItem(TOKEN_KEY) ?? "", signal }: RequestOptions = {},
 ): Promise<Result> {

@@ -2,7 +2,7 @@
 
 import { useLayoutEffect, useState } from "preact/hooks";
 import { useLoader } from "./loader";
-import { replaceLocation } from "./location";
+import { formatLink, replaceLocation } from "./location";
 import { hasErrorKind, postJson, TOKEN_KEY } from "./requests";
 
 async function checkToken(token: string | null): Promise<{ user?: string; refusal?: string }> {
@@ -45,6 +45,9 @@ export function useSession(linkToken?: string) {
 
 export function SignInForm({ onSubmit }: { onSubmit: (token: string) => void }) {
   const [token, setToken] = useState("");
+  // Only a cluster has this endpoint.
+  const hasProvider = useLoader(true, "sign-on", () => postJson<boolean>("sign-on", {})).value;
+  const location = formatLink({}).slice(1);
   const submitToken = (event: Event) => {
     event.preventDefault();
     onSubmit(token.trim());
@@ -52,6 +55,13 @@ export function SignInForm({ onSubmit }: { onSubmit: (token: string) => void }) 
   return (
     <form id="sign-in" class="page" onSubmit={submitToken}>
       <h2>Sign in</h2>
+      {hasProvider && (
+        <p>
+          <a id="sign-on" href={`sign-on/begin?${new URLSearchParams({ location })}`}>
+            Sign in with your identity provider
+          </a>
+        </p>
+      )}
       <p class="muted">
         Enter your access token, or open the URL that <code>cdg web</code> printed.
       </p>

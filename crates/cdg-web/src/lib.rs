@@ -19,7 +19,9 @@ pub use link::Link;
 pub use origin_sources::{ImportTracer, OriginSources};
 pub use query::Query;
 pub use response::JsonResponse;
-pub use router::{IndexSearch, ThreadFilter, ThreadSource, create_router, get_bearer_token};
+pub use router::{
+    IndexSearch, ThreadFilter, ThreadSource, add_security_headers, create_router, get_bearer_token,
+};
 pub use view::{Connection, ThreadView};
 
 /// The address on which `cdg web` listens by default.

@@ -121,7 +121,7 @@ pub fn create_router(source: Arc<dyn ThreadSource>) -> Router {
         .layer(map_response(add_security_headers))
 }
 
-async fn add_security_headers(response: Response) -> impl IntoResponse {
+pub async fn add_security_headers(response: Response) -> impl IntoResponse {
     // Trusted Types make the browser refuse any assignment of a string as markup.
     let policy = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; \
         require-trusted-types-for 'script'";

@@ -1,5 +1,7 @@
 //! Requests outside a session. The driver bounds how many of a connection's run at once.
 
+use std::sync::Arc;
+
 use cdg_graph::ActorId;
 use cdg_wire::{
     AccessRole, ClusterIdentity, Refusal, Request, Response, ShardId, ThreadName, get_thread_shard,
@@ -7,6 +9,7 @@ use cdg_wire::{
 
 use super::{Host, JobOutput};
 use crate::ConnectionId;
+use crate::audit::AuditAction;
 use crate::blobs::check_stored_erasures;
 use crate::catalog::{self, ThreadStatus};
 use crate::deletion::read_first_actors;
@@ -33,6 +36,7 @@ enum RequestAction {
     DeleteThread {
         name: ThreadName,
         first_actors: Vec<ActorId>,
+        user: Arc<str>,
     },
     WriteFingerprint {
         batch: WriteBatch,
@@ -140,7 +144,7 @@ impl Host {
                     }))
                 }
                 Request::DeleteThread { thread } => {
-                    prepare_deletion(reader, shard, cluster?, thread)
+                    prepare_deletion(reader, shard, cluster?, thread, identity.user.clone())
                 }
                 Request::SetFingerprint {
                     project,
@@ -200,13 +204,18 @@ impl Host {
             Ok(RequestAction::Respond(response)) => {
                 context.answer_request(connection, id, Ok(response))
             }
-            Ok(RequestAction::DeleteThread { name, first_actors }) => {
+            Ok(RequestAction::DeleteThread {
+                name,
+                first_actors,
+                user,
+            }) => {
                 if let Err(refusal) = self.blobs.check_running_erasures(&name) {
                     return context.answer_request(connection, id, Err(refusal));
                 }
-                let batch = self
-                    .shard_host
-                    .start_deletion(context, shard, name, &first_actors);
+                let mut batch =
+                    self.shard_host
+                        .start_deletion(context, shard, name.clone(), &first_actors);
+                context.write_audit_event(&mut batch, user, AuditAction::Delete, &name);
                 context.propose_batch(shard, batch, Completion::Deletion { connection, id });
             }
             Ok(RequestAction::WriteFingerprint {
@@ -237,6 +246,7 @@ fn prepare_deletion(
     shard: ShardId,
     cluster: ClusterIdentity,
     name: ThreadName,
+    user: Arc<str>,
 ) -> Result<RequestAction, Refusal> {
     // A restored cluster may have lost the thread, which a replica would bring back.
     if cluster.timeline == 0 && catalog::read_status(reader, shard, &name)? == ThreadStatus::Absent
@@ -245,5 +255,9 @@ fn prepare_deletion(
     }
     check_stored_erasures(reader, shard, &name)?;
     let first_actors = read_first_actors(&mut LogReader::new(reader, shard, &name))?;
-    Ok(RequestAction::DeleteThread { name, first_actors })
+    Ok(RequestAction::DeleteThread {
+        name,
+        first_actors,
+        user,
+    })
 }

@@ -12,6 +12,7 @@ use cdg_wire::{
 use super::negotiation::Negotiation;
 use super::upload_state::StepEvent;
 use crate::admission::Grant;
+use crate::audit::AuditedWriters;
 use crate::catalog::CatalogRecord;
 use crate::entry::Entry;
 use crate::fingerprints::FingerprintSet;
@@ -65,6 +66,7 @@ pub(crate) struct Thread {
     pub(super) rewrite: RewriteState,
     pub sessions: BTreeSet<ConnectionId>,
     pub(super) negotiation: Negotiation,
+    pub(super) audited_writers: AuditedWriters,
     /// Changes whenever what was read before must not be served.
     pub content_version: u64,
     /// The hashes of the latest digests that matched the log. Copies of a store repeat them.
@@ -94,6 +96,7 @@ impl Thread {
             rewrite: RewriteState::default(),
             sessions: BTreeSet::new(),
             negotiation: Negotiation::default(),
+            audited_writers: AuditedWriters::default(),
             content_version: 0,
             matched_hashes: VecDeque::new(),
         }

@@ -11,6 +11,7 @@ use cdg_wire::{
 use super::ShardHost;
 use super::thread::Append;
 use super::upload_state::{Candidate, ChunkPurpose, StepEvent, UploadProofs};
+use crate::audit::AuditAction;
 use crate::catalog::CatalogRecord;
 use crate::context::Context;
 use crate::entry::{Content, StoredChunk};
@@ -173,6 +174,12 @@ impl ShardHost {
             thread
                 .items
                 .finish_item(&mut batch, &thread.name, item, thread.index.end.offset);
+        }
+        if !redactions.is_empty() {
+            context.write_audit_event(&mut batch, user.clone(), AuditAction::Redact, &thread.name);
+        }
+        if thread.audited_writers.insert_user(&user, unix_ms) {
+            context.write_audit_event(&mut batch, user.clone(), AuditAction::Write, &thread.name);
         }
         let user = UploaderRecord::new(user);
         let uploaders = Uploaders::from_records(&ranges, candidate.former_uploaders, &user);

@@ -20,6 +20,7 @@ use crate::TokenHash;
 use crate::admin_token::generate_admin_secret;
 use crate::delegated_tokens::{DelegatedToken, DelegationRequest};
 use crate::secret::{append_certificate_pin, generate_token_secret};
+use crate::sign_on::SignOnSettings;
 use crate::tokens::TokenCopy;
 use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
 
@@ -129,8 +130,30 @@ impl AdminClient {
     ) -> Result<(String, TokenRecord), SyncError> {
         let secret = generate_token_secret();
         let record = TokenRecord::new(TokenHash::compute(&secret), identity, lifetime);
-        let pin = self.exchange_json(&AdminRequest::PutToken(record.clone()))?;
-        Ok((append_certificate_pin(secret, pin), record))
+        Ok((self.store_token(secret, record.clone())?, record))
+    }
+
+    /// Returns `secret` with the certificate pin.
+    pub(crate) fn store_token(
+        &mut self,
+        secret: String,
+        record: TokenRecord,
+    ) -> Result<String, SyncError> {
+        let pin = self.exchange_json(&AdminRequest::PutToken(record))?;
+        Ok(append_certificate_pin(secret, pin))
+    }
+
+    pub fn read_sign_on_settings(&mut self) -> Result<Option<SignOnSettings>, SyncError> {
+        let value = self.read_values(TOKEN_SHARD, tokens::SIGN_ON_KEYS)?.pop();
+        (value.map(|value| serde_json::from_slice(&value).map_err(create_decode_error))).transpose()
+    }
+
+    /// `None` turns sign-on off.
+    pub fn write_sign_on_settings(
+        &mut self,
+        settings: Option<SignOnSettings>,
+    ) -> Result<(), SyncError> {
+        self.exchange_json(&AdminRequest::PutSignOnSettings(settings.map(Box::new)))
     }
 
     /// Obtains a token with `role` in `thread` only. `token` is its parent.
@@ -292,6 +315,18 @@ impl AdminClient {
         Ok(values)
     }
 
+    /// Pipelines `requests`, and returns their responses in the same order.
+    pub(crate) fn exchange_json_batch<T: DeserializeOwned>(
+        &mut self,
+        requests: impl Iterator<Item = AdminRequest>,
+    ) -> Result<Vec<T>, SyncError> {
+        let responses =
+            (self.requests).send_admin_batch(requests.map(|request| encode_request(&request)))?;
+        let decode_response =
+            |response: &Bytes| serde_json::from_slice(response).map_err(create_decode_error);
+        responses.iter().map(decode_response).collect()
+    }
+
     fn exchange_json<T: DeserializeOwned>(
         &mut self,
         request: &AdminRequest,
@@ -304,7 +339,7 @@ impl AdminClient {
     }
 }
 
-fn encode_request(request: &AdminRequest) -> Bytes {
+pub(crate) fn encode_request(request: &AdminRequest) -> Bytes {
     serde_json::to_vec(request)
         .expect("requests are serializable")
         .into()

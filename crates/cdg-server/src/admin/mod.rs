@@ -10,6 +10,7 @@ mod service;
 
 pub use client::AdminClient;
 pub(crate) use client::create_decode_error;
+pub(crate) use client::encode_request;
 pub(crate) use request::AdminRequest;
 pub(crate) use scan::{KnownContent, MAX_PAGE_BYTES, PageDigest, ScanPage, ScanRequest};
 pub(crate) use service::AdminService;

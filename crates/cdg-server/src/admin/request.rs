@@ -5,8 +5,10 @@ use cdg_node::{MembershipChange, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::scan::ScanRequest;
+use crate::audit::{AuditEvent, AuditRequest};
 use crate::delegated_tokens::DelegationRequest;
 use crate::redaction::{BlobQuery, SearchPoll};
+use crate::sign_on::SignOnSettings;
 use crate::tokens::TokenRecord;
 use crate::{AdminTokenRecord, TokenHash};
 
@@ -35,6 +37,12 @@ pub(crate) enum AdminRequest {
     },
     /// Needs only the role that it delegates.
     DelegateToken(DelegationRequest),
+    /// Needs the admin role in the projects whose events it returns.
+    ReadAudit(AuditRequest),
+    /// It needs the node token.
+    PutAuditEvent(AuditEvent),
+    /// `None` turns sign-on off.
+    PutSignOnSettings(Option<Box<SignOnSettings>>),
     PutToken(TokenRecord),
     DeleteToken(TokenHash),
     /// Returns the [`crate::tokens::TokenCopy`] of the member `node_id`, or `null` if it has none.

@@ -11,6 +11,7 @@ use serde::Serialize;
 use super::membership::{change_membership, finish_upgrade, read_membership};
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
 use crate::TokenHash;
+use crate::audit::{AuditAction, ReadRecorder, read_audit_page};
 use crate::authenticator::Authenticator;
 use crate::forwarding::{Hop, ProbeResponder};
 use crate::inbox::Inbox;
@@ -27,6 +28,7 @@ pub(crate) struct AdminService {
     pub configured_token_hashes: Vec<TokenHash>,
     pub authenticator: Arc<Authenticator>,
     pub inbox: Arc<Inbox>,
+    pub audit: Arc<ReadRecorder>,
     pub index: Box<IndexService>,
     pub redaction: Arc<RedactionService>,
     pub certificate_pin: Option<String>,
@@ -49,6 +51,7 @@ impl AdminService {
                 | AdminRequest::GetMembers
                 | AdminRequest::DelegateToken(_)
                 | AdminRequest::QueryIndex(_)
+                | AdminRequest::ReadAudit(_)
                 | AdminRequest::PollSearch(_)
                 | AdminRequest::SearchBlobs(_)
         ) && !identity.has_role(ALL_PROJECTS, AccessRole::Admin)
@@ -66,12 +69,38 @@ impl AdminService {
                 status.shards.clear();
                 encode_json(status)
             }
-            AdminRequest::QueryIndex(query) => Ok(self
-                .index
-                .query_cluster(identity, query)
-                .await?
-                .encode()
-                .into()),
+            AdminRequest::QueryIndex(query) => {
+                let answer = self.index.query_cluster(identity, query).await?;
+                for thread in answer
+                    .messages
+                    .iter()
+                    .filter_map(|found| found.thread.parse().ok())
+                {
+                    (self.audit).record_read(identity, AuditAction::Search, Some(&thread));
+                }
+                Ok(answer.encode().into())
+            }
+            AdminRequest::ReadAudit(request) => {
+                encode_json(read_audit_page(&self.inbox, identity, request).await?)
+            }
+            // The first would read prompts without an audit event, and the second could forge one.
+            AdminRequest::QueryLocalIndex(..) | AdminRequest::PutAuditEvent(_)
+                if !identity.is_node() =>
+            {
+                Err(Refusal::Unauthorized(format!("user {user:?} is no node")))
+            }
+            AdminRequest::PutAuditEvent(event) => {
+                encode_json(self.audit.write_event(&event).await?)
+            }
+            AdminRequest::PutSignOnSettings(settings) => {
+                let version = self.inbox.call_node(|node| node.get_version()).await?;
+                version.require(Version::V4, "sign-on")?;
+                self.write_tokens(tokens::create_sign_on_batch(settings.as_deref()))
+                    .await?;
+                let issuer = settings.map(|settings| settings.issuer);
+                tracing::info!(user, issuer, "changed the sign-on settings");
+                encode_json(())
+            }
             AdminRequest::QueryLocalIndex(scope, query) if hop == Hop::Indirect => {
                 let answer = self.index.query_leaders(scope, query, hop).await?;
                 Ok(answer.encode().into())
@@ -89,7 +118,13 @@ impl AdminService {
             AdminRequest::SearchBlobs(query) => {
                 encode_json(self.redaction.search_blobs(identity, query).await?)
             }
-            AdminRequest::Scan(request) => Ok(self.scan_shard(request).await?.encode()),
+            AdminRequest::Scan(request) => {
+                // Thread data sorts before the audit events and the tokens.
+                if request.start[..] < *tokens::FIRST_CLUSTER_KEY {
+                    self.audit.record_read(identity, AuditAction::Backup, None);
+                }
+                Ok(self.scan_shard(request).await?.encode())
+            }
             AdminRequest::CheckConfiguredToken { node_id, hash } if node_id == self.node_id => {
                 encode_json(self.configured_token_hashes.contains(&hash))
             }
@@ -139,7 +174,11 @@ impl AdminService {
                 encode_json(delegated)
             }
             AdminRequest::PutToken(record) => {
-                self.write_tokens(tokens::create_put_batch(&record)).await?;
+                let mut batch = tokens::create_put_batch(&record);
+                if let Some(copy) = self.authenticator.copy_tokens(record.is_sign_on) {
+                    tokens::delete_expired_sign_ons(&mut batch, &copy.records);
+                }
+                self.write_tokens(batch).await?;
                 if self.inbox.call_node(|node| node.get_version()).await? >= Version::V4 {
                     self.authenticator.propagate_new_token().await;
                 }

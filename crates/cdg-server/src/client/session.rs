@@ -17,6 +17,7 @@ use super::reader::{FrameBatch, FrameReader, ReadError, needs_routing, report_pr
 use super::relay::Relay;
 use super::request_window::{IncomingRequest, RequestWindow};
 use super::{Backend, ClientContext, Outbox};
+use crate::audit::SessionAudit;
 use crate::forwarding::{Hop, Lane, RequestForwarder, Route, encode_frame};
 use crate::inbox::Event;
 use crate::refusal::create_retry_refusal;
@@ -58,6 +59,7 @@ struct SessionState {
     /// Whether this node has served a fetch, whose codec state a relayed one would lack.
     is_local_fetch: bool,
     relay: Option<Box<Relay>>,
+    audit: Option<Box<SessionAudit>>,
     request_window: Option<Arc<RequestWindow>>,
 }
 
@@ -109,6 +111,9 @@ impl Client {
                 .read_frames(&self.context.budgets, &self.outbox, is_relaying)
                 .await?;
             self.outbox.set_input_flag();
+            if let Some(audit) = &mut state.audit {
+                audit.record_if_due(&self.identity);
+            }
             let frame_count = batch.frames.len();
             let exceeds_rate = !rate_limiter.try_admit_frames(frame_count);
             let is_flood = exceeds_rate && frame_count > MAX_DELAYED_FRAME_COUNT;
@@ -222,10 +227,26 @@ impl Client {
         }
         match &mut state.relay {
             Some(relay) => relay.send_bytes(&encode_frame(&frame)).await,
-            None => batch.frames.push(frame),
+            None => {
+                self.audit_download(state, &frame);
+                batch.frames.push(frame);
+            }
         }
         self.deliver_batch(batch);
         Ok(())
+    }
+
+    /// Records the read that `frame` starts on this node, if any.
+    fn audit_download(&self, state: &mut SessionState, frame: &ClientFrame) {
+        let thread = match frame {
+            ClientFrame::Open(request) => &request.thread,
+            ClientFrame::Fetch(request) => &request.thread,
+            _ => return,
+        };
+        if let Backend::Member { admin, .. } = &self.context.backend {
+            let audit = SessionAudit::start(admin.audit.clone(), &self.identity, thread.clone());
+            state.audit = Some(audit.into());
+        }
     }
 
     /// Returns a task that holds the slot, and closes the connection at [`EXCESS_SESSION_TIMEOUT`].

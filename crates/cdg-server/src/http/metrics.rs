@@ -135,6 +135,11 @@ fn list_client_counters(metrics: &NodeMetrics, counters: &Counters) -> Vec<Sampl
             "Invalid tokens presented",
             counters.authentication_failures.get_value(),
         ),
+        (
+            "dropped_audit_events_total",
+            "Reads whose audit events were only logged, because too many waited for their shards",
+            counters.dropped_audit_events.get_value(),
+        ),
     ]
 }
 

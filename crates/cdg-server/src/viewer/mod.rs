@@ -27,6 +27,7 @@ use self::process::WorkerProcess;
 pub use self::worker::run_viewer_worker;
 use crate::ServerError;
 use crate::admin::AdminClient;
+use crate::audit::{AuditAction, ReadRecorder};
 use crate::authenticator::Authenticator;
 use crate::budget::ByteBudget;
 use crate::config::Config;
@@ -54,6 +55,7 @@ impl CacheEntry {
 
 pub(crate) struct ClusterThreads {
     authenticator: Arc<Authenticator>,
+    audit: Arc<ReadRecorder>,
     config: Config,
     client_config: ServerConfig,
     create_command: WorkerCommandFactory,
@@ -67,12 +69,14 @@ impl ClusterThreads {
     pub fn new(
         config: &Config,
         authenticator: Arc<Authenticator>,
+        audit: Arc<ReadRecorder>,
         create_command: WorkerCommandFactory,
     ) -> Result<Self, ServerError> {
         let directory = config.data_directory.join("viewer");
         remove_old_stores(&directory);
         Ok(Self {
             authenticator,
+            audit,
             config: config.clone(),
             client_config: config.create_client_config()?,
             create_command,
@@ -239,6 +243,7 @@ impl ThreadSource for ClusterThreads {
         identity
             .check_thread_role(&thread, AccessRole::Read)
             .map_err(convert_refusal)?;
+        (self.audit).record_read(&identity, AuditAction::View, Some(&thread));
         let worker = self.get_or_start_worker(thread)?;
         let mut worker = worker.try_lock_for(REQUEST_TIMEOUT).ok_or_else(|| {
             let message = "earlier queries of the thread are still running";

@@ -1,6 +1,7 @@
 //! The commands that run and administer a cluster.
 
 mod allocator;
+mod audit;
 mod backup;
 mod cache;
 mod connection;
@@ -10,6 +11,7 @@ mod membership;
 mod rotation;
 mod search;
 mod serve;
+mod sign_on;
 mod signals;
 mod status;
 mod table;
@@ -49,6 +51,10 @@ pub enum Command {
     Cluster(ClusterCommand),
     /// Create, list and revoke access tokens
     Token(token::Arguments),
+    /// Let users log in with an OpenID Connect provider
+    SignOn(sign_on::Arguments),
+    /// List who read, wrote or erased threads
+    Audit(audit::Arguments),
     /// Add an incremental backup of a running cluster to a directory
     Backup(backup::Arguments),
 }
@@ -91,6 +97,8 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::ServeScan => cdg_server::redaction::run_scan_worker().map_err(Into::into),
         Command::Search(arguments) => search::run_search(arguments),
         Command::Token(arguments) => token::run_token_command(arguments),
+        Command::SignOn(arguments) => sign_on::run_sign_on_command(arguments),
+        Command::Audit(arguments) => audit::print_audit_log(arguments),
         Command::Backup(arguments) => backup::run_backup(arguments),
         Command::Cluster(command) => match command {
             ClusterCommand::Up(arguments) => up::run_local_cluster(arguments),

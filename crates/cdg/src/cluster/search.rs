@@ -75,7 +75,7 @@ impl FilterArguments {
 }
 
 /// A time without an offset is local.
-fn parse_time_ms(text: &str) -> Result<u64, &'static str> {
+pub(super) fn parse_time_ms(text: &str) -> Result<u64, &'static str> {
     let parse_local = || {
         text.parse::<civil::DateTime>()?
             .to_zoned(TimeZone::system())

@@ -181,6 +181,7 @@ fn describe_token(record: &TokenRecord) -> Value {
         "roles": record.identity.roles,
         "created_ms": record.created_ms,
         "expires_ms": record.expires_ms,
+        "sign_on": record.is_sign_on,
         "suspended": record.suspension.is_some(),
     })
 }
@@ -193,7 +194,7 @@ fn parse_user(text: &str) -> Result<String> {
     Ok(text.to_owned())
 }
 
-fn parse_project_role(text: &str) -> Result<(String, AccessRole)> {
+pub(super) fn parse_project_role(text: &str) -> Result<(String, AccessRole)> {
     let (project, role) = text.rsplit_once('=').context("expected PROJECT=ROLE")?;
     ensure!(
         !project.is_empty() && !project.contains('/'),

@@ -11,6 +11,7 @@ use cdg_worktree::agents::Agent;
 use cdg_worktree::{disable_repository, enable_repository};
 use serde_json::json;
 
+use super::browser_login::receive_token;
 use super::output::FormatArguments;
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
@@ -20,6 +21,15 @@ pub struct LoginArguments {
     /// Comma-separated HOST:PORT of any nodes. The token is read from CDG_TOKEN, or else from standard input
     #[arg(long, env = "CDG_SERVER")]
     server: Option<String>,
+    /// Sign on with the cluster's identity provider, in a browser
+    #[arg(long)]
+    oidc: bool,
+    /// With --oidc: print the URL for a browser on any machine, and read the token that its page shows
+    #[arg(long, requires = "oidc")]
+    no_browser: bool,
+    /// With --oidc: the URL of the cluster's viewer [default: that of the first server]
+    #[arg(long, env = "CDG_WEB_URL", value_name = "URL")]
+    web_url: Option<String>,
     #[command(flatten)]
     format: FormatArguments,
 }
@@ -41,7 +51,11 @@ pub fn run_login(arguments: LoginArguments) -> Result<()> {
         .server
         .or_else(|| Some(Login::load().ok()??.servers));
     let servers = servers.context("no server is given: set CDG_SERVER or pass --server")?;
-    let token = read_token().context("cannot read the token")?;
+    let token = match (arguments.oidc, std::env::var("CDG_TOKEN")) {
+        (true, _) => sign_on(&servers, arguments.web_url, arguments.no_browser)?,
+        (false, Ok(token)) if !token.is_empty() => token,
+        _ => read_token()?,
+    };
     ensure!(
         !token.trim().is_empty(),
         "no token is given: set CDG_TOKEN or write it to standard input"
@@ -70,12 +84,39 @@ pub fn run_login(arguments: LoginArguments) -> Result<()> {
     })
 }
 
-fn read_token() -> std::io::Result<String> {
-    match std::env::var("CDG_TOKEN") {
-        Ok(token) if !token.is_empty() => Ok(token),
-        _ if std::io::stdin().is_terminal() => rpassword::prompt_password("Token: "),
-        _ => std::io::read_to_string(std::io::stdin()),
+fn sign_on(servers: &str, web_url: Option<String>, is_remote_browser: bool) -> Result<String> {
+    let config = ServerConfig::new(servers, "").apply_environment()?;
+    let ingress_url = (config.servers.iter()).find(|server| server.contains("://"));
+    let ingress_url = ingress_url.map(|url| url.trim_end_matches("/sync").to_owned());
+    let url = (web_url
+        .or_else(|| cdg_api::links::find_cluster_viewer_url(&config))
+        .or(ingress_url))
+    .with_context(|| {
+        format!("expected HOST:PORT or an ingress URL as the server, not {servers:?}")
+    })?;
+    let url = url.trim_end_matches('/');
+    ensure!(
+        url.starts_with("https://") || url.starts_with("http://"),
+        "the viewer's URL {url:?} must start with https:// or http://"
+    );
+    if std::env::var_os("CDG_TOKEN").is_some_and(|token| !token.is_empty()) {
+        eprintln!("warning: CDG_TOKEN is set, and commands will use it instead of this login");
     }
+    if !is_remote_browser {
+        return receive_token(url);
+    }
+    eprintln!(
+        "Open this URL in any browser, and paste the token that it shows.\n{url}/sign-on/begin"
+    );
+    read_token()
+}
+
+fn read_token() -> Result<String> {
+    let token = match std::io::stdin().is_terminal() {
+        true => rpassword::prompt_password("Token: "),
+        false => std::io::read_to_string(std::io::stdin()),
+    };
+    token.context("cannot read the token")
 }
 
 pub fn run_enable(arguments: EnableArguments) -> Result<()> {

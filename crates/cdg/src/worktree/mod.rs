@@ -3,6 +3,7 @@
 mod arguments;
 mod automatic;
 mod blame;
+mod browser_login;
 mod command_worktree;
 mod comment;
 mod conflicts;

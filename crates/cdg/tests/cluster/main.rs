@@ -1,5 +1,6 @@
 //! Process tests of running and operating a cluster.
 
+mod audit;
 mod backup;
 mod backup_faults;
 mod credentials;

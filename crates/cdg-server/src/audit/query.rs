@@ -1,0 +1,153 @@
+//! Reads the audit log. The leader of each shard filters its events.
+
+use cdg_host::audit::HOUR_MS;
+use cdg_node::{ShardId, ShardRequest, ShardResponse};
+use cdg_sync::SyncError;
+use cdg_wire::{ALL_PROJECTS, AccessRole, Identity, Refusal, ThreadName, get_thread_shard};
+use serde::{Deserialize, Serialize};
+
+use super::AuditEvent;
+use super::reads::SESSION_INTERVAL;
+use crate::admin::{AdminClient, AdminRequest, MAX_PAGE_BYTES};
+use crate::inbox::Inbox;
+use crate::tokens::TOKEN_SHARD;
+
+/// The JSON of a page is larger than its stored form.
+const MAX_SCAN_BYTES: usize = MAX_PAGE_BYTES / 4;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct AuditFilter {
+    pub thread: Option<String>,
+    pub user: Option<String>,
+    pub since_ms: Option<u64>,
+    pub until_ms: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AuditRequest {
+    shard: ShardId,
+    /// The `next_key` of the previous page, or empty.
+    start: Vec<u8>,
+    filter: AuditFilter,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AuditPage {
+    events: Vec<AuditEvent>,
+    next_key: Option<Vec<u8>>,
+}
+
+impl AuditFilter {
+    /// Returns the first and the last hour with an event that can stand for an access in the period.
+    fn get_hours(&self) -> (u64, u64) {
+        let since_ms =
+            (self.since_ms.unwrap_or(0)).saturating_sub(SESSION_INTERVAL.as_millis() as u64);
+        (
+            since_ms / HOUR_MS,
+            self.until_ms.unwrap_or(u64::MAX) / HOUR_MS,
+        )
+    }
+
+    /// `event` is in one of [`Self::get_hours`].
+    fn matches_event(&self, event: &AuditEvent) -> bool {
+        let period = self.since_ms.unwrap_or(0)..=self.until_ms.unwrap_or(u64::MAX);
+        self.user.as_ref().is_none_or(|user| *user == *event.user)
+            && (self.thread.is_none() || event.thread.is_none() || self.thread == event.thread)
+            && (!event.action.is_erasure() || period.contains(&event.time_ms))
+    }
+
+    fn parse_thread(&self) -> Result<Option<ThreadName>, Refusal> {
+        let thread = self.thread.as_ref().map(|name| name.parse::<ThreadName>());
+        thread
+            .transpose()
+            .map_err(|error| Refusal::Invalid(error.to_string()))
+    }
+}
+
+/// Returns only the events of the projects in which `identity` has the admin role, and the backups.
+pub(crate) async fn read_audit_page(
+    inbox: &Inbox,
+    identity: &Identity,
+    request: AuditRequest,
+) -> Result<AuditPage, Refusal> {
+    let AuditRequest {
+        shard,
+        start,
+        filter,
+    } = request;
+    match filter.parse_thread()? {
+        Some(thread) => identity.check_role(thread.get_project(), AccessRole::Admin)?,
+        None if identity
+            .roles
+            .values()
+            .any(|role| *role == AccessRole::Admin) => {}
+        None => identity.check_role(ALL_PROJECTS, AccessRole::Admin)?,
+    }
+    let (first_hour, last_hour) = filter.get_hours();
+    let end = AuditEvent::build_hour_key(last_hour + 1);
+    let scan = ShardRequest::Scan {
+        shard,
+        start: start
+            .max(AuditEvent::build_hour_key(first_hour))
+            .min(end.clone())
+            .into(),
+        end: Some(end.into()),
+        max_bytes: MAX_SCAN_BYTES,
+    };
+    let ShardResponse::Page(page) = inbox.execute_request(scan).await? else {
+        unreachable!("a scan is answered with a page")
+    };
+    let events = page
+        .entries
+        .iter()
+        .map(|(_, value)| AuditEvent::decode(value));
+    let mut events: Vec<_> = events.collect::<Option<_>>().ok_or_else(|| {
+        Refusal::Invalid(format!(
+            "shard {shard} has an audit event of an unknown format"
+        ))
+    })?;
+    let is_visible = |name: &String| {
+        (name.parse::<ThreadName>())
+            .is_ok_and(|name| identity.has_role(name.get_project(), AccessRole::Admin))
+    };
+    events.retain(|event| {
+        filter.matches_event(event) && event.thread.as_ref().is_none_or(is_visible)
+    });
+    Ok(AuditPage {
+        events,
+        next_key: page.next_key.map(Vec::from),
+    })
+}
+
+impl AdminClient {
+    /// Returns the events in the order of their times. It fails if a shard that may have one is unavailable.
+    pub fn read_audit_log(&mut self, filter: &AuditFilter) -> Result<Vec<AuditEvent>, SyncError> {
+        let shard_count = self.get_status()?.shards.len() as ShardId;
+        let thread = filter
+            .parse_thread()
+            .map_err(|error| SyncError::Invalid(error.to_string().into()))?;
+        let thread_shard = thread.map(|name| get_thread_shard(&name, shard_count));
+        let shards = (0..shard_count)
+            .filter(|&shard| shard == TOKEN_SHARD || thread_shard.is_none_or(|own| own == shard));
+        let (mut cursors, mut events) = (
+            Vec::from_iter(shards.map(|shard| (shard, Vec::new()))),
+            Vec::new(),
+        );
+        while !cursors.is_empty() {
+            let requests = cursors.iter().cloned().map(|(shard, start)| {
+                AdminRequest::ReadAudit(AuditRequest {
+                    shard,
+                    start,
+                    filter: filter.clone(),
+                })
+            });
+            let pages: Vec<AuditPage> = self.exchange_json_batch(requests)?;
+            for ((shard, _), mut page) in std::mem::take(&mut cursors).into_iter().zip(pages) {
+                events.append(&mut page.events);
+                cursors.extend(page.next_key.map(|key| (shard, key)));
+            }
+        }
+        events.sort_by_key(|event| (event.time_ms, event.action as u8));
+        Ok(events)
+    }
+}

@@ -1,0 +1,248 @@
+//! The requests to the identity provider. They block, and `openidconnect` verifies every response.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openidconnect::core::{
+    CoreAuthDisplay, CoreAuthPrompt, CoreAuthenticationFlow, CoreClientAuthMethod,
+    CoreErrorResponseType, CoreGenderClaim, CoreJsonWebKey, CoreJweContentEncryptionAlgorithm,
+    CoreJwsSigningAlgorithm, CoreProviderMetadata, CoreRevocableToken, CoreRevocationErrorResponse,
+    CoreTokenIntrospectionResponse, CoreTokenType,
+};
+use openidconnect::{
+    AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken, EmptyExtraTokenFields,
+    EndpointMaybeSet, EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IdTokenFields,
+    IssuerUrl, OAuth2TokenResponse, PkceCodeChallenge, RedirectUrl, RequestTokenError, Scope,
+    StandardErrorResponse, StandardTokenResponse, SyncHttpClient, TokenResponse, UserInfoClaims,
+};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize};
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+use super::attempt::Attempt;
+use super::settings::{Claims, check_url};
+use super::{SignOnError, SignOnSettings};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each is requested unless the provider's list of scopes lacks it.
+const USUAL_SCOPES: [&str; 3] = ["email", "profile", "groups"];
+
+/// The claims that the standard does not define, such as the groups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct OtherClaims {
+    #[serde(flatten)]
+    values: Claims,
+}
+
+impl openidconnect::AdditionalClaims for OtherClaims {}
+
+type TokenFields = IdTokenFields<
+    OtherClaims,
+    EmptyExtraTokenFields,
+    CoreGenderClaim,
+    CoreJweContentEncryptionAlgorithm,
+    CoreJwsSigningAlgorithm,
+>;
+
+/// `CoreClient` with [`OtherClaims`], after discovery.
+type Client = openidconnect::Client<
+    OtherClaims,
+    CoreAuthDisplay,
+    CoreGenderClaim,
+    CoreJweContentEncryptionAlgorithm,
+    CoreJsonWebKey,
+    CoreAuthPrompt,
+    StandardErrorResponse<CoreErrorResponseType>,
+    StandardTokenResponse<TokenFields, CoreTokenType>,
+    CoreTokenIntrospectionResponse,
+    CoreRevocableToken,
+    CoreRevocationErrorResponse,
+    EndpointSet,
+    EndpointNotSet,
+    EndpointNotSet,
+    EndpointNotSet,
+    EndpointMaybeSet,
+    EndpointMaybeSet,
+>;
+
+struct HttpClient(ureq::Agent);
+
+impl HttpClient {
+    fn new(settings: &SignOnSettings) -> Result<Self, SignOnError> {
+        let roots = match &settings.ca_certificates {
+            Some(text) => CertificateDer::pem_slice_iter(text.as_bytes())
+                .collect::<Result<Vec<_>, _>>()
+                .ok()
+                .filter(|roots| !roots.is_empty())
+                .ok_or_else(|| {
+                    SignOnError::Invalid("the CA file has no valid PEM certificate".into())
+                })?,
+            None => rustls_native_certs::load_native_certs().certs,
+        };
+        let roots = roots
+            .iter()
+            .map(|root| Certificate::from_der(root).to_owned());
+        #[allow(
+            deprecated,
+            reason = "ring is the provider that builds with only a C compiler"
+        )]
+        let tls = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(rustls::crypto::ring::default_provider().into())
+            .root_certs(RootCerts::Specific(Arc::new(roots.collect())));
+        let config = ureq::Agent::config_builder()
+            .tls_config(tls.build())
+            .timeout_global(Some(REQUEST_TIMEOUT))
+            .http_status_as_error(false)
+            // A redirect could send the client secret elsewhere.
+            .max_redirects(0);
+        Ok(Self(config.build().into()))
+    }
+}
+
+impl SyncHttpClient for HttpClient {
+    type Error = SignOnError;
+
+    fn call(&self, request: HttpRequest) -> Result<HttpResponse, SignOnError> {
+        let url = request.uri().to_string();
+        check_url("the provider's endpoint", &url)?;
+        let convert_error =
+            |error| SignOnError::Unavailable(format!("cannot reach {url}: {error}"));
+        let response = match request.body().is_empty() {
+            true => self.0.run(request.map(drop)),
+            false => self.0.run(request),
+        };
+        let (head, mut body) = response.map_err(convert_error)?.into_parts();
+        Ok(HttpResponse::from_parts(
+            head,
+            body.read_to_vec().map_err(convert_error)?,
+        ))
+    }
+}
+
+/// The library's errors have their details in their sources.
+fn format_error(context: &str, error: &dyn Error) -> String {
+    let causes = std::iter::successors(Some(error), |error| (*error).source());
+    causes.fold(context.to_owned(), |text, cause| format!("{text}: {cause}"))
+}
+
+pub(super) struct Provider<'a> {
+    settings: &'a SignOnSettings,
+    http: HttpClient,
+    metadata: CoreProviderMetadata,
+    client: Client,
+}
+
+/// Validates `settings`, and reads the configuration and the keys of their provider.
+pub fn check_provider(settings: &SignOnSettings) -> Result<(), SignOnError> {
+    Provider::discover(settings).map(drop)
+}
+
+impl<'a> Provider<'a> {
+    /// Reads the keys anew, so their rotation needs no cache to be invalidated.
+    pub fn discover(settings: &'a SignOnSettings) -> Result<Self, SignOnError> {
+        check_url("the issuer", &settings.issuer)?;
+        check_url("the viewer URL", &settings.viewer_url)?;
+        let convert_url_error = |error| SignOnError::Invalid(format!("invalid URL: {error}"));
+        let issuer = IssuerUrl::new(settings.issuer.clone()).map_err(convert_url_error)?;
+        let redirect_uri =
+            RedirectUrl::new(settings.get_redirect_uri()).map_err(convert_url_error)?;
+        let http = HttpClient::new(settings)?;
+        let metadata = CoreProviderMetadata::discover(&issuer, &http).map_err(|error| {
+            SignOnError::Unavailable(format_error(
+                "cannot read the identity provider's configuration",
+                &error,
+            ))
+        })?;
+        check_url("the provider's endpoint", metadata.authorization_endpoint())?;
+        let methods = metadata.token_endpoint_auth_methods_supported();
+        let auth_type = match methods
+            .is_none_or(|methods| methods.contains(&CoreClientAuthMethod::ClientSecretBasic))
+        {
+            true => AuthType::BasicAuth,
+            false => AuthType::RequestBody,
+        };
+        let client = Client::from_provider_metadata(
+            metadata.clone(),
+            ClientId::new(settings.client_id.clone()),
+            settings.client_secret.clone().map(ClientSecret::new),
+        );
+        let client = client
+            .set_redirect_uri(redirect_uri)
+            .set_auth_type(auth_type);
+        Ok(Self {
+            settings,
+            http,
+            metadata,
+            client,
+        })
+    }
+
+    pub fn create_authorization_url(&self, attempt: &Attempt, state: CsrfToken) -> String {
+        let supported = self.metadata.scopes_supported();
+        let usual_scopes = (USUAL_SCOPES
+            .into_iter()
+            .map(|name| Scope::new(name.to_owned())))
+        .filter(|scope| supported.is_none_or(|scopes| scopes.contains(scope)));
+        let (nonce, flow) = (
+            attempt.derive_nonce(),
+            CoreAuthenticationFlow::AuthorizationCode,
+        );
+        let request = (self.client.authorize_url(flow, || state, || nonce))
+            .add_scopes(usual_scopes.chain(self.settings.scopes.iter().cloned().map(Scope::new)))
+            .set_pkce_challenge(PkceCodeChallenge::from_code_verifier_sha256(
+                &attempt.derive_verifier(),
+            ));
+        request.url().0.into()
+    }
+
+    /// Returns the claims of the ID token, completed by the UserInfo endpoint if it lacks a required one.
+    pub fn exchange_code(&self, attempt: &Attempt, code: String) -> Result<Claims, SignOnError> {
+        let request = self.client.exchange_code(AuthorizationCode::new(code));
+        let request = request.map_err(|error| SignOnError::Unavailable(error.to_string()))?;
+        let response = request
+            .set_pkce_verifier(attempt.derive_verifier())
+            .request(&self.http);
+        let response = response.map_err(|error| match error {
+            RequestTokenError::ServerResponse(reason) => {
+                SignOnError::Refused(format!("the identity provider refused the code: {reason}"))
+            }
+            _ => SignOnError::Unavailable(format_error("cannot obtain the ID token", &error)),
+        })?;
+        let id_token = (response.id_token())
+            .ok_or_else(|| SignOnError::Refused("the identity provider sent no ID token".into()))?;
+        let verified = id_token.claims(&self.client.id_token_verifier(), &attempt.derive_nonce());
+        let verified = verified.map_err(|error| {
+            SignOnError::Refused(format_error("the ID token is invalid", &error))
+        })?;
+        let claims = convert_claims(verified);
+        let is_complete = [&self.settings.user_claim, &self.settings.groups_claim]
+            .iter()
+            .all(|name| claims.contains_key(*name));
+        let subject = Some(verified.subject().clone());
+        match self
+            .client
+            .user_info(response.access_token().clone(), subject)
+        {
+            Ok(request) if !is_complete => {
+                let user_info: UserInfoClaims<OtherClaims, CoreGenderClaim> = (request
+                    .request(&self.http))
+                .map_err(|error| {
+                    SignOnError::Unavailable(format_error("cannot read the user's claims", &error))
+                })?;
+                Ok(convert_claims(&user_info)
+                    .into_iter()
+                    .chain(claims)
+                    .collect())
+            }
+            _ => Ok(claims),
+        }
+    }
+}
+
+fn convert_claims(claims: &impl Serialize) -> Claims {
+    serde_json::to_value(claims)
+        .and_then(serde_json::from_value)
+        .expect("claims are a JSON object")
+}
