@@ -1,4 +1,4 @@
-"""A loopback server that answers the streaming APIs of Anthropic and OpenAI from scripts."""
+"""A loopback server that answers the streaming APIs of Anthropic, OpenAI and Gemini from scripts."""
 
 import json
 import re
@@ -43,8 +43,8 @@ class ScriptedModel(ThreadingHTTPServer):
 
     def pop_reply(self, request: Json) -> Reply:
         self.requests.append(json.dumps(request))
-        is_auxiliary = "messages" in request and not request.get("tools")
-        items = request.get("messages") or request["input"]
+        is_auxiliary = "input" not in request and not request.get("tools")
+        items = request.get("messages") or request.get("contents") or request["input"]
         tasks = [item for item in items if item.get("role") == "user" or "recipient" in item]
         keys = re.findall(r"script-[0-9a-f]{32}", json.dumps(tasks))
         if keys and not is_auxiliary and self.scripts[keys[-1]]:
@@ -90,25 +90,39 @@ def generate_openai_events(model: str, reply: Reply) -> Iterator[Json]:
     yield {"type": "response.completed", "response": response}
 
 
+def generate_gemini_events(model: str, reply: Reply) -> Iterator[Json]:
+    parts: list[Json] = [{"text": reply.text}]
+    parts += [{"functionCall": {"name": call.name, "args": call.arguments}} for call in reply.calls]
+    candidate = {"content": {"role": "model", "parts": parts}, "finishReason": "STOP"}
+    yield {"candidates": [candidate], "modelVersion": model, "responseId": generate_id("resp")}
+
+
 class ModelHandler(BaseHTTPRequestHandler):
     server: ScriptedModel
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["Content-Length"]))
-        generators = {"messages": generate_anthropic_events, "responses": generate_openai_events}
-        generate_events = generators.get(self.path.partition("?")[0].rpartition("/")[2])
+        generators = {
+            "messages": generate_anthropic_events,
+            "responses": generate_openai_events,
+            "streamGenerateContent": generate_gemini_events,
+        }
+        # Gemini's path ends with MODEL:METHOD.
+        model, _, method = self.path.partition("?")[0].rpartition("/")[2].rpartition(":")
+        generate_events = generators.get(method)
         if not generate_events:
             self.send_error(404)
             return
         request = json.loads(body)
         reply = self.server.pop_reply(request)
-        events = list(generate_events(request["model"], reply))
+        events = list(generate_events(model or request["model"], reply))
         self.send_response(200)
         self.send_header("Content-Type", "text/event-stream")
         self.end_headers()
         for event in events:
             time.sleep(reply.delay_seconds / len(events))
-            self.wfile.write(f"event: {event['type']}\ndata: {json.dumps(event)}\n\n".encode())
+            header = f"event: {event['type']}\n" if "type" in event else ""
+            self.wfile.write(f"{header}data: {json.dumps(event)}\n\n".encode())
 
     def log_message(self, format: str, *arguments: object) -> None:
         """Requests are not logged."""
