@@ -1,4 +1,4 @@
-"""A loopback server that answers the streaming APIs of Anthropic, OpenAI and Gemini from scripts."""
+"""A loopback server that scripts the streaming APIs of Anthropic, OpenAI and Gemini."""
 
 import json
 import re

@@ -3,12 +3,11 @@
 //! A node signs their claims with a key that it derives from the cluster secret, and stores nothing, so
 //! their number costs nothing. Each use also verifies the stored token from which they descend.
 
-use cdg_wire::{AccessRole, DELEGATED_TOKEN_PREFIX};
+use cdg_wire::{AccessRole, DELEGATED_TOKEN_PREFIX, ThreadName};
 use serde::{Deserialize, Serialize};
 
 use crate::TokenHash;
 use crate::secret::MemberSecrets;
-use crate::token_verifiers::{Credential, TokenVerifier};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Claims {
@@ -49,10 +48,9 @@ impl TokenSigner {
         let code = blake3::keyed_hash(&self.0[1], &payload);
         format!("{DELEGATED_TOKEN_PREFIX}{}{code}", hex::encode(payload))
     }
-}
 
-impl TokenVerifier for TokenSigner {
-    fn verify_token(&self, token: &str) -> Option<Result<Credential, &'static str>> {
+    /// Returns `None` for a token of another kind.
+    pub fn verify_claims(&self, token: &str) -> Option<Result<(Claims, ThreadName), &'static str>> {
         let encoded = cdg_wire::split_token(token)
             .0
             .strip_prefix(DELEGATED_TOKEN_PREFIX)?;
@@ -63,7 +61,7 @@ impl TokenVerifier for TokenSigner {
             (self.0.iter()).find(|key| blake3::keyed_hash(key, payload) == *code)?;
             let claims: Claims = postcard::from_bytes(payload).ok()?;
             let thread = claims.thread.parse().ok()?;
-            Some(Credential::Delegated(claims, thread))
+            Some((claims, thread))
         };
         Some(decode_claims().ok_or("the delegated token is damaged, or belongs to another cluster or an earlier cluster secret"))
     }

@@ -7,6 +7,8 @@ use crate::ClusterId;
 
 /// Lets secret scanners recognize a leaked token.
 const TOKEN_PREFIX: &str = "cdg_";
+/// It has the version of the format, and starts like every token, for secret scanners.
+pub(crate) const SIGN_ON_TOKEN_PREFIX: &str = "cdg_s1_";
 /// Precedes the token of a client that asks for a restore drill.
 pub const DRILL_TOKEN_PREFIX: &str = "drill-";
 const NODE_TOKEN_SEPARATOR: &str = "+";

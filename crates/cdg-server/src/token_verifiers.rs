@@ -4,8 +4,7 @@ use cdg_wire::ThreadName;
 
 use crate::TokenHash;
 use crate::delegated_tokens::{Claims, TokenSigner};
-use crate::secret::MemberSecrets;
-use crate::sign_on::SIGN_ON_TOKEN_PREFIX;
+use crate::secret::{MemberSecrets, SIGN_ON_TOKEN_PREFIX};
 
 /// What a token proves.
 pub(crate) enum Credential {
@@ -33,6 +32,15 @@ impl TokenVerifier for NodeTokens {
         hashes
             .any(|hash| self.0.contains(&hash))
             .then_some(Ok(Credential::Node))
+    }
+}
+
+impl TokenVerifier for TokenSigner {
+    fn verify_token(&self, token: &str) -> Option<Result<Credential, &'static str>> {
+        Some(
+            self.verify_claims(token)?
+                .map(|(claims, thread)| Credential::Delegated(claims, thread)),
+        )
     }
 }
 

@@ -1,11 +1,12 @@
 //! The requests that administrators and other nodes send.
 
+use cdg_host::audit::AuditEvent;
 use cdg_index::{Query, Scope};
 use cdg_node::{MembershipChange, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::scan::ScanRequest;
-use crate::audit::{AuditEvent, AuditRequest};
+use crate::audit::AuditRequest;
 use crate::delegated_tokens::DelegationRequest;
 use crate::redaction::{BlobQuery, SearchPoll};
 use crate::sign_on::SignOnSettings;

@@ -1,6 +1,7 @@
 //! The audit log: who read, wrote or erased a thread. Its events are keys of the thread's shard, so
 //! they are replicated and backed up like the thread. Hosts write the events of writes and erasures.
 
+mod client;
 mod query;
 mod reads;
 

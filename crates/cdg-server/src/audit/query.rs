@@ -1,17 +1,17 @@
 //! Reads the audit log. The leader of each shard filters its events.
 
-use cdg_host::audit::HOUR_MS;
+use std::time::Duration;
+
+use cdg_host::audit::{AuditEvent, HOUR_MS};
 use cdg_node::{ShardId, ShardRequest, ShardResponse};
-use cdg_sync::SyncError;
-use cdg_wire::{ALL_PROJECTS, AccessRole, Identity, Refusal, ThreadName, get_thread_shard};
+use cdg_wire::{ALL_PROJECTS, AccessRole, Identity, Refusal, ThreadName};
 use serde::{Deserialize, Serialize};
 
-use super::AuditEvent;
-use super::reads::SESSION_INTERVAL;
-use crate::admin::{AdminClient, AdminRequest, MAX_PAGE_BYTES};
+use crate::admin::MAX_PAGE_BYTES;
 use crate::inbox::Inbox;
-use crate::tokens::TOKEN_SHARD;
 
+/// An open session counts as a read again after this long.
+pub(super) const SESSION_INTERVAL: Duration = Duration::from_secs(600);
 /// The JSON of a page is larger than its stored form.
 const MAX_SCAN_BYTES: usize = MAX_PAGE_BYTES / 4;
 
@@ -25,16 +25,16 @@ pub struct AuditFilter {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AuditRequest {
-    shard: ShardId,
+    pub shard: ShardId,
     /// The `next_key` of the previous page, or empty.
-    start: Vec<u8>,
-    filter: AuditFilter,
+    pub start: Vec<u8>,
+    pub filter: AuditFilter,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AuditPage {
-    events: Vec<AuditEvent>,
-    next_key: Option<Vec<u8>>,
+    pub events: Vec<AuditEvent>,
+    pub next_key: Option<Vec<u8>>,
 }
 
 impl AuditFilter {
@@ -56,7 +56,7 @@ impl AuditFilter {
             && (!event.action.is_erasure() || period.contains(&event.time_ms))
     }
 
-    fn parse_thread(&self) -> Result<Option<ThreadName>, Refusal> {
+    pub(super) fn parse_thread(&self) -> Result<Option<ThreadName>, Refusal> {
         let thread = self.thread.as_ref().map(|name| name.parse::<ThreadName>());
         thread
             .transpose()
@@ -117,37 +117,4 @@ pub(crate) async fn read_audit_page(
         events,
         next_key: page.next_key.map(Vec::from),
     })
-}
-
-impl AdminClient {
-    /// Returns the events in the order of their times. It fails if a shard that may have one is unavailable.
-    pub fn read_audit_log(&mut self, filter: &AuditFilter) -> Result<Vec<AuditEvent>, SyncError> {
-        let shard_count = self.get_status()?.shards.len() as ShardId;
-        let thread = filter
-            .parse_thread()
-            .map_err(|error| SyncError::Invalid(error.to_string().into()))?;
-        let thread_shard = thread.map(|name| get_thread_shard(&name, shard_count));
-        let shards = (0..shard_count)
-            .filter(|&shard| shard == TOKEN_SHARD || thread_shard.is_none_or(|own| own == shard));
-        let (mut cursors, mut events) = (
-            Vec::from_iter(shards.map(|shard| (shard, Vec::new()))),
-            Vec::new(),
-        );
-        while !cursors.is_empty() {
-            let requests = cursors.iter().cloned().map(|(shard, start)| {
-                AdminRequest::ReadAudit(AuditRequest {
-                    shard,
-                    start,
-                    filter: filter.clone(),
-                })
-            });
-            let pages: Vec<AuditPage> = self.exchange_json_batch(requests)?;
-            for ((shard, _), mut page) in std::mem::take(&mut cursors).into_iter().zip(pages) {
-                events.append(&mut page.events);
-                cursors.extend(page.next_key.map(|key| (shard, key)));
-            }
-        }
-        events.sort_by_key(|event| (event.time_ms, event.action as u8));
-        Ok(events)
-    }
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cdg_host::audit::HOUR_MS;
+use cdg_host::audit::{AuditAction, AuditEvent, HOUR_MS};
 use cdg_host::store::WriteBatch;
 use cdg_node::ShardRequest;
 use cdg_wire::{AccessRole, Identity, Refusal, Request, ThreadName, get_thread_shard};
@@ -12,15 +12,13 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::{AuditAction, AuditEvent};
+use super::query::SESSION_INTERVAL;
 use crate::admin::{AdminRequest, encode_request};
 use crate::counters::Counters;
 use crate::forwarding::RequestForwarder;
 use crate::inbox::{Event, Inbox};
 use crate::tokens::{TOKEN_SHARD, get_unix_time};
 
-/// An open session counts as a read again after this long.
-pub(super) const SESSION_INTERVAL: Duration = Duration::from_secs(600);
 /// Bounds the memory of the events that wait for an unavailable shard.
 const MAX_PENDING_COUNT: usize = 65_536;
 /// With more keys than this, they are forgotten, and their events may be written again.

@@ -20,9 +20,10 @@ use tokio::sync::Semaphore;
 use super::attempt::{Attempt, Destination};
 use super::pages::{create_command_page, create_token_page};
 use super::provider::Provider;
-use super::{SIGN_ON_TOKEN_PREFIX, SignOnError, SignOnSettings};
+use super::{SignOnError, SignOnSettings};
 use crate::admin::AdminClient;
 use crate::config::Config;
+use crate::secret::SIGN_ON_TOKEN_PREFIX;
 use crate::tokens::TokenRecord;
 use crate::{ServerError, TokenHash};
 
