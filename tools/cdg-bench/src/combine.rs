@@ -41,7 +41,9 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     match reports[0]["benchmark"].as_str() {
         Some(name @ "storm") => {
             let mut combined = storm::combine_reports(&reports)?;
-            if reports.iter().all(|report| !report["activity"].is_null()) {
+            if reports[0]["arrival_s"].is_null()
+                && reports.iter().all(|report| !report["activity"].is_null())
+            {
                 let nodes = arguments.node.iter().map(|path| read_intervals(path));
                 combined["time"] =
                     storm::describe_time(&reports, &nodes.collect::<Result<Vec<_>>>()?)?;

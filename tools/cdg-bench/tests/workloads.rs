@@ -93,6 +93,7 @@ fn storm_replicas_converge_in_every_variant() {
         "--profile mixed",
         "--profile mixed --rpc --replicas-per-store 2",
         "--profile mixed --watch",
+        "--profile mixed --arrival-s 2",
         "--unequal --shared-prefix 500",
         "--kill-host-after-ms 5",
     ] {

@@ -8,8 +8,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::activity::{Activity, IN_DISK_WAIT, RUNNABLE};
-use super::replica::Sample;
-use super::summary::Samples;
+use super::sample::{Sample, Samples};
 use crate::monitor::{Counters, Interval, sum_intervals};
 use crate::report::{Distribution, round_figure};
 

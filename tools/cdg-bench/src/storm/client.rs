@@ -82,8 +82,8 @@ pub trait StormClient {
 }
 
 pub struct LibraryClient {
-    replica: Replica,
-    driver: SyncDriver,
+    pub replica: Replica,
+    pub driver: SyncDriver,
     commits: mpsc::Receiver<()>,
     _listener: Listener,
     start_time: Instant,
@@ -104,6 +104,18 @@ impl LibraryClient {
             _listener: store.add_listener(move |_| _ = commit_sender.try_send(())),
             acknowledged_times: None,
         })
+    }
+
+    /// Prepares merges until the sync of [`StormClient::connect`] ends. Returns its time to the acknowledgement.
+    pub fn wait_for_first_sync(&mut self) -> Result<f64> {
+        loop {
+            let receiver =
+                (self.acknowledged_times.as_ref()).context("the replica has not connected")?;
+            match receiver.try_recv() {
+                Err(mpsc::TryRecvError::Empty) => self.wait_for_change()?,
+                result => return Ok(result?? as f64),
+            }
+        }
     }
 }
 

@@ -4,12 +4,14 @@
 //! saves the replica's backlog in the copy. Only the rejoin is timed.
 
 mod activity;
+mod arrivals;
 mod barrier;
 mod breakdown;
 mod client;
 mod input;
 pub mod replica;
 mod roofline;
+mod sample;
 mod summary;
 mod watch_client;
 
@@ -25,8 +27,9 @@ use serde_json::json;
 use self::activity::Sampler;
 pub use self::breakdown::describe_time;
 use self::input::{Parameters, StormInput};
+use self::sample::Samples;
 pub use self::summary::combine_reports;
-use self::summary::{Samples, summarize_samples};
+use self::summary::summarize_samples;
 use crate::report::{measure_time, print_report, round_figure};
 use crate::scratch::copy_directory;
 use crate::system::get_core_count;
@@ -72,6 +75,9 @@ pub struct Arguments {
     /// Leave each replica open, idle and disconnected for this long first, in which it runs its maintenance
     #[arg(long, default_value_t = 0)]
     idle_s: u64,
+    /// Connect the replicas one after another over this many seconds, and let each edit once it is ready
+    #[arg(long, conflicts_with_all = ["rpc", "watch", "replicas_per_store"])]
+    arrival_s: Option<u64>,
     /// This many consecutive replicas share one store
     #[arg(long, default_value_t = NonZeroUsize::MIN)]
     replicas_per_store: NonZeroUsize,
@@ -143,6 +149,9 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     }
     let activity = sampler.map(Sampler::finish).transpose()?;
     let nodes = target.describe_nodes()?;
+    if arguments.arrival_s.is_some() {
+        arrivals::verify_observations(&input, &samples)?;
+    }
     workers.truncate(arguments.state_hashes.unwrap_or(usize::MAX));
     verify_state_hashes(&mut workers, &description.state_hash, &mut samples)?;
     let mut report = summarize_samples(description, &samples);
@@ -159,6 +168,7 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     report["equal_state_hash_count"] = json!(workers.len());
     report["preparation_ms"] = json!(preparation_ms.round());
     report["kill_host_after_ms"] = json!(arguments.kill_host_after_ms);
+    report["arrival_s"] = json!(arguments.arrival_s);
     report["start_at"] = json!(start_at);
     if arguments.range.is_some() {
         report["samples"] = json!(samples);
@@ -234,6 +244,9 @@ fn start_replicas(
         if arguments.rpc || arguments.watch {
             let option = if arguments.rpc { "--rpc" } else { "--watch" };
             command.arg(option).arg(find_program()?);
+        }
+        if let Some(seconds) = arguments.arrival_s {
+            command.arg(format!("--arrival-s={seconds}"));
         }
         target.endpoint.apply_to(&mut command);
         let mut worker = Worker::spawn(&mut command)?;

@@ -8,10 +8,12 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use serde::{Deserialize, Serialize};
+use cdg_graph::DeltaId;
 
+use super::arrivals::rejoin_and_edit;
 use super::client::{LibraryClient, RpcClient, Status, StormClient};
 use super::input::Description;
+use super::sample::Sample;
 use super::watch_client::WatchClient;
 use crate::digest::compute_hash;
 use crate::report::{print_json_line, to_milliseconds};
@@ -31,33 +33,21 @@ pub struct Arguments {
     /// Run `watch` of this cdg program instead
     #[arg(long)]
     watch: Option<PathBuf>,
-}
-
-/// Times count from the common start time, so they include any delay in scheduling the process.
-#[derive(Serialize, Deserialize)]
-pub struct Sample {
-    /// The replica's own deltas are acknowledged.
-    pub acknowledged_ms: f64,
-    /// Every delta is in the local store, perhaps without its transcript.
-    pub downloaded_ms: f64,
-    /// Every file has been read at the final version.
-    pub read_ms: f64,
-    /// An edit to the busiest file has been saved and read back.
-    pub edited_ms: f64,
-    /// The message behind another replica's character has been read.
-    pub ready_ms: f64,
-    /// Every transcript is in the local store too, and that is fsynced.
-    pub rejoin_ms: f64,
-    pub ready_cpu_ms: Option<f64>,
-    pub cpu_ms: Option<f64>,
-    pub bytes_sent: Option<u64>,
-    pub bytes_received: Option<u64>,
-    pub peak_memory_mib: Option<f64>,
+    #[arg(long)]
+    arrival_s: Option<u64>,
 }
 
 pub fn run_worker(arguments: &Arguments) -> Result<()> {
     let parent = Parent::connect();
     let expected: Description = parent.read_value()?;
+    if let Some(duration) = arguments.arrival_s.map(Duration::from_secs) {
+        let mut client = LibraryClient::open(&arguments.directory)?;
+        print_json_line(&client.get_pid())?;
+        let period = (parent.read_value()?, duration);
+        let (sample, version) = rejoin_and_edit(&mut client, &expected, arguments.index, period)?;
+        print_json_line(&sample)?;
+        return print_state_hash(&parent, &mut client, &version);
+    }
     let mut client: Box<dyn StormClient> = match (&arguments.rpc, &arguments.watch) {
         (Some(program), _) => Box::new(RpcClient::start(program, &arguments.directory)?),
         (_, Some(program)) => Box::new(WatchClient::open(program, &arguments.directory)?),
@@ -125,11 +115,19 @@ pub fn run_worker(arguments: &Arguments) -> Result<()> {
         bytes_sent,
         bytes_received,
         peak_memory_mib: system::get_peak_memory_mib(pid),
+        ..Sample::default()
     })?;
+    print_state_hash(&parent, &mut *client, &version)
+}
 
+fn print_state_hash(
+    parent: &Parent,
+    client: &mut dyn StormClient,
+    version: &[DeltaId],
+) -> Result<()> {
     parent.read_value::<()>()?;
     print_json_line(&(
-        client.compute_state_hash(&version)?,
-        system::get_peak_memory_mib(pid),
+        client.compute_state_hash(version)?,
+        system::get_peak_memory_mib(client.get_pid()),
     ))
 }

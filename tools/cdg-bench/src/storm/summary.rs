@@ -1,17 +1,12 @@
 //! The storm's report, from the samples of one machine or of several.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::input::Description;
-use super::replica::Sample;
+use super::sample::{Sample, Samples};
 use crate::report::{Distribution, round_figure};
-
-/// Samples by replica index.
-pub type Samples = BTreeMap<usize, Sample>;
 
 pub fn summarize_samples(description: &Description, samples: &Samples) -> Value {
     let summarize =
