@@ -16,7 +16,8 @@ use serde::Serialize;
 
 use crate::Violation;
 use crate::cluster::{
-    Cluster, Conditions, LinkState, PacketFaults, ShardContent, StopMode, format_address,
+    CacheCondition, Cluster, Conditions, LinkState, PacketFaults, ShardContent, StopMode,
+    format_address,
 };
 use crate::workload::{Replica, StoreHandle, Workload};
 
@@ -75,6 +76,11 @@ pub enum Fault {
     ClientStoreRollback,
     /// A new process starts on the store of another one.
     ClientStoreSharing,
+    CacheKill,
+    CachePause,
+    SlowCache,
+    /// A cache changes its blocks, or only sends heartbeats.
+    LyingCache,
 }
 
 impl Fault {
@@ -101,6 +107,7 @@ enum Repair {
     FreeDisk(NodeId),
     DestroyDetachedMachine(NodeId),
     ResetClient(usize),
+    ResetCache(usize),
 }
 
 /// The one disk that may lack acknowledged data.
@@ -130,6 +137,7 @@ pub(crate) struct FaultInjector {
 impl FaultInjector {
     pub fn new(cluster: &mut Cluster) -> Self {
         let node_count = cluster.get_options().node_count;
+        let has_caches = cluster.get_options().caches.cache_count > 0;
         let random = cluster.get_random();
         let probability = random.random_range(0.15..0.9);
         // A forced recovery with a lost disk is documented to lose data, as is the loss of the
@@ -141,6 +149,9 @@ impl FaultInjector {
         enabled_faults.retain(|&fault| {
             let is_excluded = match fault {
                 Fault::BackUp | Fault::Restore => true,
+                Fault::CacheKill | Fault::CachePause | Fault::SlowCache | Fault::LyingCache => {
+                    !has_caches
+                }
                 Fault::AddNode | Fault::AddWitness | Fault::DrainNode | Fault::RemoveNode => {
                     allows_restore
                 }
@@ -205,6 +216,9 @@ impl FaultInjector {
                     }
                     cluster.destroy_detached_machine(node);
                 }
+                Repair::ResetCache(index) => {
+                    cluster.set_cache_condition(index, CacheCondition::Healthy)
+                }
                 Repair::ResetClient(index) => {
                     workload.update_replica(cluster, index, |replica, cluster| {
                         replica.is_disk_full = false;
@@ -240,6 +254,7 @@ impl FaultInjector {
             || self.inject_process_fault(cluster, fault, node)
             || self.inject_disk_fault(cluster, fault, node)
             || self.inject_administration(cluster, fault, node)
+            || self.inject_cache_fault(cluster, fault)
             || self.inject_client_fault(cluster, workload, fault, replica_index)?;
         *self.counts.entry(fault).or_default() += u64::from(took_effect);
 
@@ -294,6 +309,25 @@ impl FaultInjector {
             _ => return false,
         }
         self.schedule_repair(Repair::ResetPacketFaults);
+        true
+    }
+
+    fn inject_cache_fault(&mut self, cluster: &mut Cluster, fault: Fault) -> bool {
+        let condition = match fault {
+            Fault::CacheKill => CacheCondition::Dead,
+            Fault::CachePause => CacheCondition::Paused,
+            Fault::SlowCache => CacheCondition::Slow(cluster.get_random().random_range(100..5000)),
+            Fault::LyingCache if cluster.get_random().random() => CacheCondition::Corrupting,
+            Fault::LyingCache => CacheCondition::Withholding,
+            _ => return false,
+        };
+        let cache_count = cluster.get_options().caches.cache_count;
+        let index = cluster.get_random().random_range(0..cache_count);
+        cluster.set_cache_condition(index, condition);
+        // A cache that stays faulty must not keep any sync from finishing.
+        if cluster.get_random().random_ratio(3, 4) {
+            self.schedule_repair(Repair::ResetCache(index));
+        }
         true
     }
 

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use std::panic;
 use std::time::Duration;
 
+use cdg_cache::CacheMetrics;
 use cdg_node::NodeMetrics;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Cluster, ClusterOptions};
+use crate::cluster::{CacheOptions, Cluster, ClusterOptions};
 use crate::disasters::Disasters;
 use crate::faults::FaultInjector;
 use crate::workload::Workload;
@@ -53,6 +54,16 @@ fn draw_options(seed: u64) -> ClusterOptions {
         max_retained_bytes: choose_value(random, [4 << 10, 4 << 10, 1 << 20]),
         transfer_bytes_per_tick: choose_value(random, [2 << 10, 1 << 20]),
         lost_node_ticks: choose_value(random, [25, 3000]),
+        caches: CacheOptions {
+            cache_count: if seed % 3 == 2 {
+                choose_value(random, [1, 2, 3])
+            } else {
+                0
+            },
+            max_bytes: choose_value(random, [2 << 10, 1 << 20]),
+            one_way_delay: Duration::from_millis(choose_value(random, [1, 40])),
+            ..CacheOptions::default()
+        },
         ..ClusterOptions::default()
     }
 }
@@ -82,6 +93,7 @@ fn simulate_seed(seed: u64) -> Result<SeedReport, Violation> {
     let options = ClusterOptions {
         node_count: cluster.get_options().node_count.clamp(3, 4),
         lost_node_ticks: u64::MAX,
+        caches: CacheOptions::default(),
         ..cluster.get_options().clone()
     };
     tracing::info!(?options, "creating the cluster for disasters");
@@ -90,7 +102,23 @@ fn simulate_seed(seed: u64) -> Result<SeedReport, Violation> {
 
     let metrics = [cluster.list_metrics(), second_cluster.list_metrics()].concat();
     let sum_metric = |get_value: fn(&NodeMetrics) -> u64| metrics.iter().map(get_value).sum();
+    let cache_metrics = cluster.list_cache_metrics();
+    let sum_cache_metric =
+        |get_value: fn(&CacheMetrics) -> u64| cache_metrics.iter().map(get_value).sum();
     let event_counts = [
+        (
+            "bytes_between_caches",
+            sum_cache_metric(|cache| cache.bytes_from_peers),
+        ),
+        (
+            "bytes_from_caches",
+            sum_cache_metric(|cache| cache.bytes_to_replicas),
+        ),
+        ("cache_probes", sum_cache_metric(|cache| cache.probe_count)),
+        (
+            "failed_cache_peers",
+            sum_cache_metric(|cache| cache.failed_peer_count),
+        ),
         ("simulated_seconds", cluster.get_time().as_secs()),
         (
             "acknowledged_deltas",

@@ -230,6 +230,7 @@ impl Cluster {
 
     pub(crate) fn cut_connection(&mut self, connection: ConnectionId) {
         self.environment.network.cut_connection(connection);
+        self.caches.cut_connection(connection);
     }
 
     pub(super) fn handle_node_error(&mut self, node: NodeId, error: &NodeError) {

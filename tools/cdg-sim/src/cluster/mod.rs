@@ -2,6 +2,7 @@
 //!
 //! Nothing happens between calls: time advances only in [`Cluster::poll_notification`].
 
+mod caches;
 mod control;
 mod network;
 mod process;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cdg_cache::CacheMetrics;
 use cdg_host::ConnectionId;
 use cdg_host::store::{ShardReader, WriteBatch};
 use cdg_node::{
@@ -27,6 +29,8 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rustc_hash::FxHasher;
 
+use self::caches::Caches;
+pub use self::caches::{CacheCondition, CacheOptions, get_cache_address};
 pub use self::control::StopMode;
 use self::network::Network;
 pub use self::network::{LinkState, PacketFaults};
@@ -34,7 +38,7 @@ pub use self::process::Conditions;
 use self::process::Process;
 use self::replacement::DetachedMachine;
 pub use self::scheduler::SocketEvent;
-use self::scheduler::{Event, Input, Scheduler};
+use self::scheduler::{End, Event, Input, Scheduler};
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -49,6 +53,7 @@ pub struct ClusterOptions {
     pub max_retained_bytes: usize,
     pub transfer_bytes_per_tick: usize,
     pub lost_node_ticks: u64,
+    pub caches: CacheOptions,
 }
 
 impl Default for ClusterOptions {
@@ -63,6 +68,7 @@ impl Default for ClusterOptions {
             max_retained_bytes: 2 << 10,
             transfer_bytes_per_tick: 4 << 10,
             lost_node_ticks: 600,
+            caches: CacheOptions::default(),
         }
     }
 }
@@ -103,6 +109,7 @@ pub struct Cluster {
     options: ClusterOptions,
     environment: Environment,
     machines: BTreeMap<NodeId, Machine>,
+    caches: Caches,
     /// The last metrics of each process that has ended.
     final_metrics: Vec<NodeMetrics>,
     trace_hasher: FxHasher,
@@ -139,9 +146,11 @@ fn parse_address(address: &str) -> Option<NodeId> {
 impl Cluster {
     /// Creates a cluster and starts its nodes.
     pub fn new(options: ClusterOptions) -> Self {
+        let mut scheduler = Scheduler::new(options.seed);
         let mut cluster = Self {
+            caches: Caches::new(&mut scheduler, options.caches),
             environment: Environment {
-                scheduler: Scheduler::new(options.seed),
+                scheduler,
                 network: Network::new(options.max_network_latency),
                 notifications: VecDeque::new(),
                 max_disk_latency: options.max_disk_latency,
@@ -280,6 +289,16 @@ impl Cluster {
             .collect()
     }
 
+    /// Returns the metrics of every past and present cache.
+    pub fn list_cache_metrics(&self) -> Vec<CacheMetrics> {
+        self.caches.list_metrics()
+    }
+
+    pub fn set_cache_condition(&mut self, index: usize, condition: CacheCondition) {
+        self.caches
+            .set_condition(&mut self.environment.scheduler, index, condition);
+    }
+
     /// A hash of the content and arrival time of everything that nodes have sent.
     pub fn get_trace_hash(&self) -> u64 {
         self.trace_hasher.finish()
@@ -339,6 +358,9 @@ impl Cluster {
                         self.start_node(node);
                     }
                 }
+                Event::Cache(event) => self
+                    .caches
+                    .handle_event(&mut self.environment.scheduler, event),
                 Event::Client { connection, event } => {
                     (self.get_time(), &event).hash(&mut self.trace_hasher);
                     return Some(Notification::Socket { connection, event });
@@ -372,6 +394,12 @@ impl Cluster {
     }
 
     pub(crate) fn open_connection(&mut self, address: &str) -> ConnectionId {
+        if let Some(connection) = self
+            .caches
+            .open_connection(&mut self.environment.scheduler, address)
+        {
+            return connection;
+        }
         let node = self
             .machines
             .keys()
@@ -400,7 +428,12 @@ impl Cluster {
         let Environment {
             scheduler, network, ..
         } = &mut self.environment;
-        network.send_to_node(scheduler, connection, event);
+        match self.caches.has_connection(connection) {
+            true => self
+                .caches
+                .send_event(scheduler, End::Replica(connection), event),
+            false => network.send_to_node(scheduler, connection, event),
+        }
     }
 
     /// Returns `probe` to the process `process_id` of `sender`, unless `peer` is stopped or paused.

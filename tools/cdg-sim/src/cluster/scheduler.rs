@@ -37,11 +37,27 @@ pub(super) enum Event {
         input: Input,
     },
     /// The service manager starts a node again that has exited with an error.
-    Restart { node: NodeId },
+    Restart {
+        node: NodeId,
+    },
     Client {
         connection: ConnectionId,
         event: SocketEvent,
     },
+    Cache(CacheEvent),
+}
+
+/// One end of a connection to a cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum End {
+    Replica(ConnectionId),
+    /// The index of a cache, the number of its process, and that one's ID of the connection.
+    Cache(usize, u64, cdg_cache::ConnectionId),
+}
+
+pub(super) enum CacheEvent {
+    Tick(usize),
+    Socket(End, SocketEvent),
 }
 
 pub(super) enum Input {

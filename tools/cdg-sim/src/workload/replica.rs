@@ -18,7 +18,7 @@ use rand::Rng;
 use super::edits::create_random_commit;
 use super::model::{DeltaSet, ThreadModel, list_text_ids, split_run};
 use super::store::{CheckedStore, SharedStore};
-use crate::cluster::{Cluster, SocketEvent, format_address};
+use crate::cluster::{Cluster, SocketEvent, format_address, get_cache_address};
 use crate::violation::ensure;
 use crate::{Check, Violation};
 
@@ -95,9 +95,17 @@ impl Replica {
             .into_iter()
             .map(format_address)
             .collect();
+        let cache_count = cluster.get_options().caches.cache_count;
         let random = cluster.get_random();
         let user = format!("user{}", random.random_range(0..2));
         let actor = ActorId(random.random());
+        let mut client = SyncClient::new(ClientConfig {
+            piece_bytes: PIECE_BYTES,
+            ..ClientConfig::new(servers, user.clone(), model.name.clone(), random.random())
+        });
+        if cache_count > 0 && random.random_ratio(5, 6) {
+            client.set_cache(get_cache_address(random.random_range(0..cache_count)).to_string());
+        }
         Self {
             is_disk_full: false,
             clock_offset: Duration::ZERO,
@@ -118,10 +126,7 @@ impl Replica {
             pending_chunk_indexes: Vec::new(),
             actor,
             writer: Writer::new(actor, &user, MAIN_BRANCH),
-            client: SyncClient::new(ClientConfig {
-                piece_bytes: PIECE_BYTES,
-                ..ClientConfig::new(servers, user, model.name.clone(), random.random())
-            }),
+            client,
             connections: BTreeMap::new(),
             pending_syncs: BTreeMap::new(),
         }
