@@ -33,12 +33,16 @@ const MAX_SLOW_PEER_COUNT: usize = 4;
 const SOURCELESS_TIMEOUT_MS: u64 = 300;
 /// A block is late after this time, and the next for each cache in its route. So the children of a slow
 /// cache react before their own descendants do.
-const LATE_BLOCK_MS: u64 = 400;
-const LATE_BLOCK_STEP_MS: u64 = 100;
+const LATE_BLOCK_MS: u64 = 600;
+const LATE_BLOCK_STEP_MS: u64 = 150;
+const MIN_LATE_BLOCK_MS: u64 = 50;
+/// That time shrinks by as much as the source has delayed this cache in total, beyond what its bytes
+/// take at this rate: 32 MB/s.
+const SUFFICIENT_BYTES_PER_MS: u64 = 32_000;
 /// A source is slow if the probe takes this many times less than the source has taken.
-const SLOW_SOURCE_FACTOR: u64 = 4;
-/// The interval doubles with each probe, until one succeeds or no block is pending.
-const MIN_PROBE_INTERVAL_MS: u64 = 200;
+const SLOW_SOURCE_FACTOR: u64 = 3;
+/// The interval doubles with each probe, until one succeeds or none is needed for the longest interval.
+const MIN_PROBE_INTERVAL_MS: u64 = 400;
 const MAX_PROBE_INTERVAL_MS: u64 = 6400;
 
 /// Chosen by the cache, and never reused.
@@ -77,6 +81,9 @@ struct Connection {
     activity_ms: u64,
     /// Until then, a replica is asked for a block only if no other one waits for it.
     slow_until_ms: u64,
+    /// What a source at the sufficient rate would have delivered in addition, while this one owed the
+    /// oldest pending block.
+    deficit_bytes: u64,
 }
 
 struct Waiter {
@@ -117,6 +124,7 @@ pub struct Cache {
     /// Each with the end of its avoidance, in that order.
     failed_peers: VecDeque<(u64, SocketAddr)>,
     slow_peers: VecDeque<(u64, SocketAddr)>,
+    last_block_ms: u64,
     probe: Option<Probe>,
     next_probe_ms: u64,
     probe_interval_ms: u64,
@@ -138,6 +146,7 @@ impl Cache {
             peers: BTreeMap::new(),
             failed_peers: VecDeque::new(),
             slow_peers: VecDeque::new(),
+            last_block_ms: 0,
             probe: None,
             next_probe_ms: 0,
             probe_interval_ms: MIN_PROBE_INTERVAL_MS,
@@ -241,6 +250,8 @@ impl Cache {
                     true => &mut self.metrics.bytes_from_peers,
                     false => &mut self.metrics.bytes_from_replicas,
                 } += block.get_ciphertext().len() as u64;
+                state.deficit_bytes =
+                    (state.deficit_bytes).saturating_sub(block.get_ciphertext().len() as u64);
                 self.add_block(connection, block)
             }
             CacheFrame::Missing(id) if is_peer => {
@@ -274,7 +285,7 @@ impl Cache {
     }
 
     fn add_block(&mut self, sender: ConnectionId, block: SealedBlock) {
-        let id = block.get_id();
+        let (id, byte_count) = (block.get_id(), block.get_ciphertext().len() as u64);
         let Some(pending) = self.pending.remove(&id) else {
             return;
         };
@@ -289,13 +300,21 @@ impl Cache {
                 false => self.queue_frame(connection, QueuedFrame::Block(id)),
             }
         }
+        let previous_block_ms = std::mem::replace(&mut self.last_block_ms, self.now_ms);
         if let Some(probe) = self.probe.take_if(|probe| probe.id == id)
             && let Some(source) = pending.source.filter(|&source| source != sender)
             && probe.replica == sender
-            && (self.now_ms - probe.start_ms) * SLOW_SOURCE_FACTOR <= self.now_ms - pending.start_ms
         {
-            (self.next_probe_ms, self.probe_interval_ms) = (0, MIN_PROBE_INTERVAL_MS);
-            self.avoid_slow_source(source);
+            let probe_ms = self.now_ms - probe.start_ms;
+            // A probe also passes the queue of a saturated host, but then other blocks keep arriving.
+            let is_host_fast = probe_ms * SUFFICIENT_BYTES_PER_MS <= byte_count;
+            let start_ms = pending
+                .start_ms
+                .max(if is_host_fast { 0 } else { previous_block_ms });
+            if probe_ms * SLOW_SOURCE_FACTOR <= self.now_ms - start_ms {
+                (self.next_probe_ms, self.probe_interval_ms) = (0, MIN_PROBE_INTERVAL_MS);
+                self.avoid_slow_source(source);
+            }
         }
     }
 
@@ -434,7 +453,16 @@ impl Cache {
     /// Advances the monotonic time.
     pub fn handle_tick(&mut self, clock_ms: u64) {
         let previous_ms = self.clock_ms.replace(clock_ms).unwrap_or(clock_ms);
-        self.now_ms += (clock_ms - previous_ms).min(MAX_STEP_MS);
+        let step_ms = (clock_ms - previous_ms).min(MAX_STEP_MS);
+        let oldest = self
+            .pending
+            .values()
+            .filter(|pending| pending.start_ms < self.now_ms)
+            .min_by_key(|pending| pending.start_ms);
+        if let Some(state) = oldest.and_then(|pending| self.connections.get_mut(&pending.source?)) {
+            state.deficit_bytes += step_ms * SUFFICIENT_BYTES_PER_MS;
+        }
+        self.now_ms += step_ms;
         let now_ms = self.now_ms;
         self.store.remove_old_blocks(clock_ms, usize::MAX);
         for peers in [&mut self.failed_peers, &mut self.slow_peers] {
@@ -446,9 +474,10 @@ impl Cache {
         self.send_heartbeats();
         self.expire_peers();
         self.expire_sourceless_blocks();
-        if self.pending.is_empty() {
-            (self.next_probe_ms, self.probe_interval_ms) = (0, MIN_PROBE_INTERVAL_MS);
-        } else if now_ms >= self.next_probe_ms {
+        if now_ms >= self.next_probe_ms + MAX_PROBE_INTERVAL_MS {
+            self.probe_interval_ms = MIN_PROBE_INTERVAL_MS;
+        }
+        if now_ms >= self.next_probe_ms {
             self.start_probe();
         }
     }
@@ -508,12 +537,14 @@ impl Cache {
     /// Asks one more replica for the block that is latest.
     fn start_probe(&mut self) -> Option<()> {
         let get_late_ms = |pending: &PendingBlock| {
-            let is_peer = self.connections[&pending.source?].peer_address.is_some();
-            let depth = if is_peer { pending.route.len() + 1 } else { 0 };
+            let source = &self.connections[&pending.source?];
+            let depth = source.peer_address.map_or(0, |_| pending.route.len() + 1);
+            let timeout_ms = (LATE_BLOCK_MS + LATE_BLOCK_STEP_MS * depth as u64)
+                .saturating_sub(source.deficit_bytes / SUFFICIENT_BYTES_PER_MS);
             let mut waiters = pending.waiters.iter();
             waiters
                 .any(|waiter| !waiter.is_asked && self.connections[&waiter.connection].is_replica)
-                .then(|| pending.start_ms + LATE_BLOCK_MS + LATE_BLOCK_STEP_MS * depth as u64)
+                .then(|| pending.start_ms + timeout_ms.max(MIN_LATE_BLOCK_MS))
         };
         let blocks = self.pending.iter();
         let (_, id) = (blocks
@@ -529,6 +560,12 @@ impl Cache {
                 replica: waiter.connection,
                 start_ms: self.now_ms,
             });
+        }
+        if let Some(source) = pending
+            .source
+            .and_then(|source| self.connections.get_mut(&source))
+        {
+            source.deficit_bytes /= 2;
         }
         self.pending.insert(id, pending);
         self.metrics.probe_count += 1;

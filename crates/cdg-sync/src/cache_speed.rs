@@ -11,11 +11,13 @@ const SUFFICIENT_BYTES_PER_MS: u64 = 32_000;
 /// The wait beyond that rate at which a probe starts. It doubles whenever the cache passes.
 const MIN_DELAY_LIMIT_MS: u64 = 1500;
 const MAX_DELAY_LIMIT_MS: u64 = 24_000;
-/// The comparison lasts this long, and at least this many times as long as the probe.
 const MIN_COMPARISON_MS: u64 = 500;
-const COMPARISON_FACTOR: u64 = 3;
 /// The cache is left if the probe had this many times its rate.
 const SLOW_CACHE_FACTOR: u64 = 2;
+/// A longer probe shows a saturated host. It has passed the blocks that are queued for the
+/// caches, so it must win by more.
+const MAX_PROMPT_PROBE_MS: u64 = 100;
+const SATURATED_SLOW_CACHE_FACTOR: u64 = 8;
 
 #[derive(Clone, Copy, Default)]
 struct Sample {
@@ -108,12 +110,16 @@ impl SpeedCheck {
                 };
                 Verdict::Probe
             }
-            Phase::Comparing { host, cache }
-                if cache.duration_ms
-                    >= MIN_COMPARISON_MS.max(COMPARISON_FACTOR * host.duration_ms) =>
-            {
+            Phase::Comparing { host, cache } => {
+                let factor = match host.duration_ms > MAX_PROMPT_PROBE_MS {
+                    true => SATURATED_SLOW_CACHE_FACTOR,
+                    false => SLOW_CACHE_FACTOR,
+                };
+                if cache.duration_ms < MIN_COMPARISON_MS.max(2 * factor * host.duration_ms) {
+                    return Verdict::Wait;
+                }
                 if cache.byte_count < cache.duration_ms * SUFFICIENT_BYTES_PER_MS
-                    && SLOW_CACHE_FACTOR * cache.byte_count * host.duration_ms
+                    && factor * cache.byte_count * host.duration_ms
                         < host.byte_count * cache.duration_ms
                 {
                     return Verdict::TooSlow;

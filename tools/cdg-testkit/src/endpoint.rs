@@ -41,6 +41,7 @@ pub(crate) fn clear_client_environment(command: &mut Command) {
         "CDG_CA_FILE",
         "CDG_PLAINTEXT",
         "CDG_ADDRESS_MAP",
+        "CDG_CACHE",
     ] {
         command.env_remove(name);
     }

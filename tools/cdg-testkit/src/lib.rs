@@ -3,6 +3,7 @@
 //! The crate depends on no other crate of the workspace: it sees what a user sees. Every handle
 //! terminates its processes and threads when it is dropped.
 
+mod cache;
 mod cluster;
 mod endpoint;
 mod error;
@@ -15,6 +16,7 @@ mod rpc;
 mod search;
 mod wait;
 
+pub use cache::CacheProcess;
 pub use cluster::{Cluster, ClusterDescription, ClusterOptions, NodeDescription};
 pub use endpoint::Endpoint;
 pub use error::{Error, Result};

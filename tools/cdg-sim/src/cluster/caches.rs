@@ -25,7 +25,7 @@ pub enum CacheCondition {
     Slow(u64),
     /// Changes a byte of each block.
     Corrupting,
-    /// Sends a heartbeat in place of each block.
+    /// Sends heartbeats all the time, and no blocks.
     Withholding,
 }
 
@@ -114,6 +114,11 @@ impl Caches {
         current.chain(self.final_metrics.iter().cloned()).collect()
     }
 
+    fn list_ends(&self, index: usize) -> Vec<End> {
+        let ends = End::Cache(index, 0, 0)..End::Cache(index + 1, 0, 0);
+        self.sockets.range(ends).map(|(&end, _)| end).collect()
+    }
+
     pub fn set_condition(
         &mut self,
         scheduler: &mut Scheduler,
@@ -126,10 +131,7 @@ impl Caches {
             let cache = std::mem::replace(&mut machine.cache, create_cache(self.options, index));
             self.final_metrics.push(cache.get_metrics());
             machine.process_number += 1;
-            let ends = self
-                .sockets
-                .range(End::Cache(index, 0, 0)..End::Cache(index + 1, 0, 0));
-            for end in Vec::from_iter(ends.map(|(&end, _)| end)) {
+            for end in self.list_ends(index) {
                 self.send_event(scheduler, end, SocketEvent::Closed);
             }
         }
@@ -223,6 +225,12 @@ impl Caches {
                 let machine = &mut self.machines[index];
                 if machine.condition != CacheCondition::Paused {
                     machine.cache.handle_tick(scheduler.now.as_millis() as u64);
+                }
+                if machine.condition == CacheCondition::Withholding {
+                    for end in self.list_ends(index) {
+                        let bytes = encode_frame(CacheFrame::Heartbeat, CacheCondition::Healthy);
+                        self.send_event(scheduler, end, SocketEvent::Data(bytes));
+                    }
                 }
                 index
             }

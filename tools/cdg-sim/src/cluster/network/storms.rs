@@ -1,6 +1,8 @@
 //! Storms over node links of a limited rate, beside a live thread. All times are virtual, and nodes
 //! and clients take no CPU time, so the results show admission and scheduling alone.
 
+mod caches;
+
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -18,7 +20,10 @@ use rand::prelude::*;
 
 use super::bandwidth::Bandwidth;
 use super::slow_links::start_cluster;
-use crate::cluster::{Cluster, Notification, SocketEvent, format_address};
+use crate::cluster::caches::Caches;
+use crate::cluster::{
+    CacheOptions, Cluster, Notification, SocketEvent, format_address, get_cache_address,
+};
 
 const STEP: Duration = Duration::from_micros(250);
 const ONE_WAY_DELAY: Duration = Duration::from_millis(1);
@@ -58,6 +63,11 @@ struct Outcome {
     uploaded_bytes: u64,
     refusal_count: u64,
     remote_validation_count: u64,
+    /// What the nodes have sent to replicas.
+    downloaded_bytes: u64,
+    /// How often a cache has left a source, and how many replicas have left their caches.
+    avoided_source_count: u64,
+    cache_error_count: usize,
 }
 
 struct Replica {
@@ -197,7 +207,23 @@ fn find_live_thread(shard_count: u32) -> String {
 }
 
 fn run_storm(storm: Storm, seed: u64, configure: impl Fn(&mut NodeConfig)) -> Outcome {
+    run_cached_storm(storm, seed, 0, configure, |_, _| {})
+}
+
+/// The replicas use `cache_count` caches in rotation. `inject_faults` gets the time since the start.
+fn run_cached_storm(
+    storm: Storm,
+    seed: u64,
+    cache_count: usize,
+    configure: impl Fn(&mut NodeConfig),
+    mut inject_faults: impl FnMut(&mut Cluster, u64),
+) -> Outcome {
     let mut cluster = start_cluster(seed, configure);
+    let options = CacheOptions {
+        cache_count,
+        ..CacheOptions::default()
+    };
+    cluster.caches = Caches::new(&mut cluster.environment.scheduler, options);
     cluster.environment.network.bandwidth =
         Some(Bandwidth::new(storm.link_bytes_per_second, ONE_WAY_DELAY));
     let stores = Vec::from_iter(
@@ -233,12 +259,16 @@ fn run_storm(storm: Storm, seed: u64, configure: impl Fn(&mut NodeConfig)) -> Ou
             }
         }
         for store in stores.take_if(|_| now_ms >= start_ms).into_iter().flatten() {
-            replicas.push(Replica::start(
-                &mut cluster,
-                STORM_THREAD,
-                store,
-                storm.encoding_ms,
-            ));
+            let mut replica = Replica::start(&mut cluster, STORM_THREAD, store, storm.encoding_ms);
+            if let Some(index) = replicas.len().checked_rem(cache_count) {
+                replica
+                    .client
+                    .set_cache(get_cache_address(index).to_string());
+            }
+            replicas.push(replica);
+        }
+        if let Some(elapsed_ms) = now_ms.checked_sub(start_ms) {
+            inject_faults(&mut cluster, elapsed_ms);
         }
         let live = &mut replicas[0];
         if now_ms >= live_save_times.len() as u64 * LIVE_INTERVAL_MS {
@@ -289,7 +319,15 @@ fn run_storm(storm: Storm, seed: u64, configure: impl Fn(&mut NodeConfig)) -> Ou
         outcome.uploaded_bytes += metrics.host.uploaded_bytes;
         outcome.remote_validation_count += metrics.host.remote_validation_count;
         outcome.refusal_count += metrics.host.refusal_count;
+        outcome.downloaded_bytes += metrics.host.downloaded_bytes;
     }
+    for metrics in cluster.list_cache_metrics() {
+        outcome.avoided_source_count += metrics.failed_peer_count + metrics.slow_source_count;
+    }
+    let statuses = replicas.iter().map(|replica| replica.client.get_status());
+    outcome.cache_error_count = statuses
+        .filter(|status| status.cache_error.is_some())
+        .count();
     outcome
 }
 

@@ -1,0 +1,171 @@
+//! Storms through caches, of which some fail.
+
+use cdg_node::NodeConfig;
+use cdg_wire::get_thread_shard;
+
+use super::{Outcome, STORM_THREAD, Storm, run_cached_storm, run_storm};
+use crate::cluster::{CacheCondition, Cluster, StopMode};
+
+const CACHE_COUNT: usize = 10;
+const STORM: Storm = Storm {
+    replica_count: 30,
+    keystroke_count: 20_000,
+    transcript_bytes: 300_000,
+    encoding_ms: 0,
+    link_bytes_per_second: 50_000_000,
+    ends_with_uploads: false,
+};
+/// What a faulty cache or a failover may add to the storm.
+const MAX_FAULT_COST_MS: u64 = 3000;
+const FAULTS: [CacheCondition; 6] = [
+    CacheCondition::Dead,
+    CacheCondition::Paused,
+    CacheCondition::Slow(100_000),
+    CacheCondition::Slow(3_000_000),
+    CacheCondition::Corrupting,
+    CacheCondition::Withholding,
+];
+
+/// Makes the download several windows long, as that of a full storm is.
+fn reduce_window(config: &mut NodeConfig) {
+    config.host.download_window_bytes = 1 << 20;
+}
+
+/// Calls `inject_fault` once, `fault_ms` after the start.
+fn run_faulty_storm(
+    storm: Storm,
+    cache_count: usize,
+    configure: fn(&mut NodeConfig),
+    fault_ms: u64,
+    inject_fault: impl FnOnce(&mut Cluster),
+) -> Outcome {
+    let mut inject_fault = Some(inject_fault);
+    run_cached_storm(storm, 0, cache_count, configure, |cluster, elapsed_ms| {
+        if let Some(inject_fault) = inject_fault.take_if(|_| elapsed_ms >= fault_ms) {
+            inject_fault(cluster);
+        }
+    })
+}
+
+fn run_healthy_storm() -> Outcome {
+    run_cached_storm(STORM, 0, CACHE_COUNT, reduce_window, |_, _| {})
+}
+
+fn find_host(cluster: &Cluster) -> cdg_node::NodeId {
+    let shard = get_thread_shard(
+        &STORM_THREAD.parse().unwrap(),
+        cluster.get_options().shard_count,
+    );
+    cluster.get_healthy_status().unwrap().shards[shard as usize]
+        .leader
+        .unwrap()
+}
+
+#[test]
+fn nodes_send_about_one_copy() {
+    let (cached, direct) = (run_healthy_storm(), run_storm(STORM, 0, |_| {}));
+    assert!(
+        cached.downloaded_bytes < cached.uploaded_bytes * 5 / 4,
+        "{cached:?}"
+    );
+    assert_eq!(
+        (cached.avoided_source_count, cached.cache_error_count),
+        (0, 0)
+    );
+    assert!(
+        cached.rejoined_ms < direct.rejoined_ms / 2,
+        "{cached:?}; direct {direct:?}"
+    );
+    assert!(cached.ready_ms < cached.rejoined_ms, "{cached:?}");
+}
+
+#[test]
+fn faulty_cache_costs_at_most_three_seconds_and_only_its_own_replicas_leave() {
+    let healthy = run_healthy_storm();
+    let replicas_per_cache = STORM.replica_count as usize / CACHE_COUNT;
+    for condition in FAULTS {
+        for fault_ms in [0, healthy.ready_ms.midpoint(healthy.rejoined_ms)] {
+            let outcome =
+                run_faulty_storm(STORM, CACHE_COUNT, reduce_window, fault_ms, |cluster| {
+                    cluster.set_cache_condition(1, condition)
+                });
+            let description =
+                format!("{condition:?} at {fault_ms} ms: {outcome:?}; healthy {healthy:?}");
+            println!("{description}");
+            assert!(
+                outcome.rejoined_ms <= healthy.rejoined_ms + MAX_FAULT_COST_MS,
+                "{description}"
+            );
+            assert!(
+                outcome.cache_error_count <= replicas_per_cache,
+                "{description}"
+            );
+            assert!(
+                outcome.downloaded_bytes < (replicas_per_cache as u64 + 2) * outcome.uploaded_bytes,
+                "{description}"
+            );
+        }
+    }
+}
+
+#[test]
+fn slow_host_makes_no_replica_leave_its_cache() {
+    let storm = Storm {
+        link_bytes_per_second: 3_000_000,
+        ..STORM
+    };
+    let outcome = run_cached_storm(storm, 0, CACHE_COUNT, |_| {}, |_, _| {});
+    println!("{outcome:?}");
+    assert_eq!(outcome.cache_error_count, 0, "{outcome:?}");
+    // Probes add copies, but far fewer than one for each cache.
+    assert!(
+        outcome.downloaded_bytes < CACHE_COUNT as u64 / 2 * outcome.uploaded_bytes,
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn caches_outlast_the_host() {
+    let healthy = run_healthy_storm();
+    let fault_ms = healthy.ready_ms.midpoint(healthy.rejoined_ms);
+    let outcome = run_faulty_storm(STORM, CACHE_COUNT, reduce_window, fault_ms, |cluster| {
+        cluster.stop_node(find_host(cluster), StopMode::Kill)
+    });
+    println!("{outcome:?}");
+    assert!(
+        outcome.rejoined_ms <= healthy.rejoined_ms + MAX_FAULT_COST_MS,
+        "{outcome:?}"
+    );
+    assert_eq!(outcome.cache_error_count, 0, "{outcome:?}");
+    assert!(
+        outcome.downloaded_bytes < 2 * outcome.uploaded_bytes,
+        "{outcome:?}"
+    );
+}
+
+#[test]
+#[ignore = "prints the figures of large storms, and needs several gigabytes"]
+fn measure_cached_storms() {
+    // Each machine has one replica, with the backlogs of four.
+    let storm = Storm {
+        replica_count: 38,
+        keystroke_count: 200_000,
+        transcript_bytes: 2_300_000,
+        encoding_ms: 100,
+        link_bytes_per_second: 700_000_000,
+        ends_with_uploads: false,
+    };
+    let healthy = run_cached_storm(storm, 0, 38, |_| {}, |_, _| {});
+    println!("healthy: {healthy:?}");
+    let fault_ms = healthy.ready_ms.midpoint(healthy.rejoined_ms);
+    for condition in FAULTS.into_iter().chain([CacheCondition::Slow(20_000_000)]) {
+        let outcome = run_faulty_storm(
+            storm,
+            38,
+            |_| {},
+            fault_ms,
+            |cluster| (0..4).for_each(|index| cluster.set_cache_condition(10 * index, condition)),
+        );
+        println!("four are {condition:?}: {outcome:?}");
+    }
+}
