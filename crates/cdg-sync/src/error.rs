@@ -42,6 +42,8 @@ pub enum Cause {
     NoToken,
     #[error("invalid server address {address:?}: expected HOST:PORT or https://HOST[:PORT][/PATH]")]
     InvalidAddress { address: String },
+    #[error("invalid CDG_CACHE {address:?}: expected HOST:PORT")]
+    InvalidCacheAddress { address: String },
     #[error("invalid CDG_ADDRESS_MAP entry {entry:?}: expected ADVERTISED=REACHABLE")]
     InvalidAddressMapping { entry: String },
     /// It omits the URL, which may have a password.

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::cluster_check::ClusterCheck;
 use super::connection::SocketEvent;
-use super::endpoint::check_address;
+use super::endpoint::check_cache_address;
 use super::network::Network;
 use super::restore_check::RestoreCheck;
 use super::{
@@ -81,7 +81,7 @@ impl SyncDriver {
             rand::random(),
         ));
         if let Some(address) = &config.cache {
-            check_address(address)?;
+            check_cache_address(address)?;
             client.set_cache(address.clone());
         }
         let restore_check = RestoreCheck::new(config.clone());

@@ -203,9 +203,12 @@ fn find_proxy(
     }))
 }
 
-/// Fails unless `name` is a `host:port`.
-pub(super) fn check_address(name: &str) -> Result<(), SyncError> {
-    parse_host(name).map(drop)
+/// Fails unless `address` is a `host:port`.
+pub(super) fn check_cache_address(address: &str) -> Result<(), SyncError> {
+    parse_host(address).map(drop).map_err(|_| {
+        let address = address.to_owned();
+        SyncError::Invalid(Cause::InvalidCacheAddress { address })
+    })
 }
 
 /// Returns the host of `name`, which is a `host:port`.

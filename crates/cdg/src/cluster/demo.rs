@@ -8,6 +8,7 @@ use cdg_testkit::{Cluster, LinkState, Network, RpcProcess};
 use cdg_web::Link;
 use serde_json::{Value, json};
 
+use super::demo_storm::run_storm;
 use super::signals::StopSignal;
 
 const THREAD: &str = "demo/retry-uploads";
@@ -169,6 +170,9 @@ pub fn run_demo(arguments: Arguments) -> Result<()> {
     println!("7. Tracing a character to its message\n");
     trace_character(&mut participants[1])?;
     println!("\nAll 5 replicas agree.");
+
+    println!("\n8. Eight sandboxes with 1 MB each rejoin another thread through two caches");
+    run_storm(&get_binary_path()?, &cluster)?;
     if arguments.exit {
         return Ok(());
     }

@@ -7,6 +7,7 @@ mod cache;
 mod connection;
 mod create;
 mod demo;
+mod demo_storm;
 mod membership;
 mod rotation;
 mod search;

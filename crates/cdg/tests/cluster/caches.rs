@@ -75,16 +75,6 @@ fn start_relay(target: String, filter: impl Fn(&mut [u8]) + Send + Sync + 'stati
 fn one_copy_leaves_the_nodes_for_all_replicas_of_two_caches() {
     let cluster = start_tls_cluster();
     let (messages, caches) = (upload_log(&cluster), [start_cache(), start_cache()]);
-    let count_downloaded_bytes = || -> u64 {
-        (0..3)
-            .map(|index| {
-                cluster
-                    .get_metric(index, "cdg_downloaded_bytes_total")
-                    .unwrap()
-            })
-            .sum()
-    };
-    let initial_bytes = count_downloaded_bytes();
     // The host forgets the caches of a thread that it unloads.
     let mut listener = Client::start(&use_cache(&cluster, &caches[0].get_address()), THREAD);
     listener.call("connect", serde_json::json!({}));
@@ -95,7 +85,10 @@ fn one_copy_leaves_the_nodes_for_all_replicas_of_two_caches() {
         endpoint.addresses = vec![endpoint.addresses.remove(index)];
         expect_messages(&endpoint, &messages);
     }
-    assert!(count_downloaded_bytes() - initial_bytes < 2 * LOG_BYTES);
+    let filled_bytes = caches
+        .iter()
+        .map(|cache| cache.get_metric("from_replicas_bytes_total").unwrap());
+    assert!(filled_bytes.sum::<u64>() < LOG_BYTES * 3 / 2);
     assert!(caches[0].get_metric("from_replicas_bytes_total").unwrap() > LOG_BYTES / 2);
     assert!(caches[1].get_metric("from_peers_bytes_total").unwrap() > LOG_BYTES / 2);
     assert!(caches[1].get_metric("to_replicas_bytes_total").unwrap() > LOG_BYTES);
@@ -148,10 +141,7 @@ fn warm_cache_bypasses_no_role_redaction_or_deletion() {
     Client::start(&stranger, THREAD).expect_sync_error("unauthorized");
     assert_eq!(cache.get_metric("to_replicas_bytes_total"), sent_bytes);
 
-    let mut command = create_command(
-        &endpoint,
-        &format!("redact --thread {THREAD} --text {SECRET} --store"),
-    );
+    let mut command = create_command(&endpoint, &format!("redact --text {SECRET} --store"));
     run_command(command.arg(client.store.path())).unwrap();
     let stored_bytes = cache.get_metric("stored_bytes").unwrap();
     let redacted = download_messages(&endpoint, THREAD);
@@ -167,7 +157,7 @@ fn warm_cache_bypasses_no_role_redaction_or_deletion() {
     drop(client);
     run_command(&mut create_command(
         &endpoint,
-        &format!("threads delete {THREAD}"),
+        &format!("threads delete --yes {THREAD}"),
     ))
     .unwrap();
     Client::start(&endpoint, THREAD).expect_sync_error("not_found");
@@ -234,6 +224,7 @@ fn invalid_settings_are_named() {
         );
     }
     let cluster = start_cluster();
-    let error = Client::start(&use_cache(&cluster, "no-port"), THREAD).expect_sync_error("invalid");
+    let error = Client::start(&use_cache(&cluster, "no-port"), THREAD)
+        .expect_sync_error("invalid_argument");
     assert!(error.contains("CDG_CACHE"), "{error}");
 }

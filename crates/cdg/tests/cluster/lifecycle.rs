@@ -18,6 +18,10 @@ use crate::support::{
 fn demo_verifies_its_replicas_and_exits() {
     let output = run_command(Command::new(BINARY).args(["demo", "--exit"])).unwrap();
     assert!(output.contains("All 5 replicas agree."), "{output}");
+    assert!(
+        output.contains("The caches got") && !output.contains("served 0.0"),
+        "{output}"
+    );
 }
 
 #[test]

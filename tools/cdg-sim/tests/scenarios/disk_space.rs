@@ -84,7 +84,7 @@ fn two_added_nodes_restore_the_uploads_of_every_shard() {
         }));
     }
     run_with_full_disks(&mut cluster, &[1, 2, 3]);
-    assert_eq!(list_shards_without_space(&mut cluster), []);
+    assert_eq!(list_shards_without_space(&mut cluster), [0; 0]);
     for node in 1..=3 {
         set_free_space(&mut cluster, node, CAPACITY_BYTES / 2);
     }
@@ -110,5 +110,5 @@ fn shard_moves_only_to_nodes_on_which_it_fits() {
         set_free_space(&mut cluster, node, CAPACITY_BYTES / 2);
     }
     run_with_full_disks(&mut cluster, &full_nodes);
-    assert_eq!(list_shards_without_space(&mut cluster), []);
+    assert_eq!(list_shards_without_space(&mut cluster), [0; 0]);
 }
