@@ -44,3 +44,26 @@ with a round trip of 2 ms. Every replica verified its files in both runs, and it
 
 A profile of one replica machine (`perf record -a`, in a third run that never finished because one machine missed a fixed start time, so that 292 backlogs arrived and no file was read)
 put 52% of the replicas' CPU in the kernel, and **23% in zeroing new pages**. Memory that a replica touches once costs more here than decompression does.
+
+## With caches (cf3bd9c0)
+
+New machines of the same kind, with 2.57 GB/s of raw TCP. Each replica machine runs one `cdg cache`, which starts empty and shares the replicas' cores. This build also has the
+first changes to replicas (one decoding of each chunk) and to uploads (no copies, admission by size). Every replica verified its files; no state hash was computed. One run of each route.
+
+| | Cached | Direct | Limit | How the limit was counted |
+| --- | --- | --- | --- | --- |
+| **Rejoin, p99** | **6.3** (5.9 in a second run) | **26.0** | 2.1; 21.9 | Cached: 0.5 for the uploads, then the slowest machine's 1.6 to write eight copies. Direct: 56.3 GB at 2.57 GB/s |
+| Acknowledged: half; 90%; last | 1.5; 2.1; 2.3 | 1.1; 1.7; 1.8 | 0.5 | |
+| Files parts stored | 2.7; 2.8; 2.9 | 6.1; 6.3; 6.6 | 0.5; 4.1 | |
+| Ready | 4.7; 5.2; 5.8 | 7.6; 7.8; 8.0 | | |
+| Rejoined | 5.6; 5.7; 6.3 | 25.7; 26.0; 26.1 | | |
+| Message request: typical; slowest 1% | 0.04; 0.38 | | | |
+| Replicas: computing; disk, % of samples | 74.1; 2.5 | | | 3.9 s of CPU at the median. Their machines were 78% busy: 43% user, 35% kernel |
+| Waiting for the acknowledgement; files parts; message; transcripts | 10.0; 3.1; 0.7; 8.8 | | | |
+| Host; each follower, % of cores | 46; 11 | | | The host sent 203 MB/s, and the followers nothing |
+| Why the last were last | Slower disks | Waiting for others | | The last two machines' disk probes took 1.5 and 1.6 against 1.0, and their replicas were in disk wait for 19% and 12% |
+
+Replicas sent their caches 249 MB in all, the untimed deep thread included, and the caches sent each other 9.1 GB. A cache took 1.9 to 2.7 s of CPU, nine tenths of it in the kernel.
+With four caches paused halfway, rejoin took 6.7. With arrivals over a minute, a replica was ready 1.9 after it connected at the median, and 4.3 at p99.
+
+**What follows.** The machines are now busy, so each needs less to do: the merge that every replica repeats, and the pages that it touches.
