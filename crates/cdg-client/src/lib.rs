@@ -25,6 +25,7 @@
 
 mod checkpoint;
 mod error;
+mod head_view_slot;
 pub mod holds;
 mod login;
 mod maintenance;

@@ -61,7 +61,7 @@ pub use self::jobs::WORKER_COUNT;
 pub use self::keys::{ERASURE_VERSION_KEY, build_catalog_key, parse_thread_name};
 pub use self::late_redactions::{append_late_redactions, find_redacted_thread};
 pub use self::loading::read_thread_chunks;
-pub use self::local_log::{LogEntry, read_log_page};
+pub use self::local_log::{FilesPage, LogEntry, read_end_offset, read_files_page, read_log_page};
 pub use self::log_reader::read_stored_chunks;
 pub use self::outbox::HostOutput;
 pub use self::redaction::count_unfinished_redactions;

@@ -97,6 +97,8 @@ pub struct Limits {
     pub bulk_window_mib: NonZeroU32,
     /// Memory for each viewer process, which serves one thread.
     pub viewer_memory_mib: NonZeroU32,
+    /// The node computes a head view if replicas would otherwise merge this many deltas together. With 0, it never does.
+    pub head_view_min_deltas: u64,
     // The defaults of the remaining limits are those of `HostConfig`.
     /// Memory for uploads that are not yet committed.
     pub backlog_mib: Option<NonZeroU32>,
@@ -118,6 +120,7 @@ impl Default for Limits {
             receive_buffer_mib: create_limit(256),
             bulk_window_mib: create_limit(64),
             viewer_memory_mib: create_limit(4096),
+            head_view_min_deltas: 10_000_000,
             backlog_mib: None,
             thread_cache_mib: None,
             entry_cache_mib: None,

@@ -40,6 +40,8 @@ pub(crate) struct Counters {
     pub peer_handshake_failures: Counter,
     pub dropped_packets: Counter,
     pub peer_sent_bytes: Counter,
+    pub head_views: Counter,
+    pub head_view_mismatches: Counter,
     pub index_backlog: Mutex<cdg_index::Backlog>,
     pub index_restarts: Counter,
     /// The last erasure version of the node that the files of the index are known to reflect.

@@ -21,6 +21,7 @@ use crate::descriptors::{fit_descriptor_limit, reserve_segment_descriptors};
 use crate::forwarding::{
     ClientHello, Links, ProbeResponder, Prober, RequestForwarder, RoutePublisher, Routes,
 };
+use crate::head_views::HeadViewService;
 use crate::http::{HttpContext, create_router, serve_http};
 use crate::inbox::{Event, Inbox};
 use crate::index::IndexService;
@@ -48,6 +49,7 @@ pub fn run_server(
     create_viewer_command: WorkerCommandFactory,
     create_index_command: WorkerCommandFactory,
     create_scan_command: WorkerCommandFactory,
+    create_merger_command: WorkerCommandFactory,
     stop_signal: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
     let address = config.get_address()?;
@@ -160,6 +162,13 @@ pub fn run_server(
             .into(),
             redaction,
             audit,
+            head_views: HeadViewService::new(
+                config,
+                inbox.clone(),
+                counters.clone(),
+                create_merger_command,
+            )
+            .into(),
             certificate_pin,
             probes,
             restore_id: u64::from_le_bytes(config.restore_id.0),

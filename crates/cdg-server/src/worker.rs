@@ -125,17 +125,22 @@ pub(crate) fn write_json_line(output: &mut impl Write, value: &impl Serialize) -
 /// the node closes its standard input.
 pub(crate) fn connect_to_node<T: DeserializeOwned>()
 -> io::Result<(WorkerSettings<T>, mpsc::Receiver<String>)> {
-    let mut line = String::new();
-    io::stdin().read_line(&mut line)?;
-    let mut settings: WorkerSettings<T> = serde_json::from_str(&line)?;
-    settings.config.rotated_secrets = settings.rotated_secrets.take();
-    limit_resources(u64::from(settings.config.limits.viewer_memory_mib.get()) * MIB as u64)?;
-
+    let settings = read_settings::<T>()?;
     // A separate thread reads, so that the worker also ends with its node during a long request.
     let (sender, lines) = mpsc::channel();
     let store_directory = settings.store_directory.clone();
     std::thread::Builder::new().spawn(move || forward_input(&sender, &store_directory))?;
     Ok((settings, lines))
+}
+
+/// Reads the first line of standard input, and applies its limits to this process.
+pub(crate) fn read_settings<T: DeserializeOwned>() -> io::Result<WorkerSettings<T>> {
+    let mut line = String::new();
+    io::stdin().read_line(&mut line)?;
+    let mut settings: WorkerSettings<T> = serde_json::from_str(&line)?;
+    settings.config.rotated_secrets = settings.rotated_secrets.take();
+    limit_resources(u64::from(settings.config.limits.viewer_memory_mib.get()) * MIB as u64)?;
+    Ok(settings)
 }
 
 pub(crate) fn limit_resources(memory_bytes: u64) -> io::Result<()> {

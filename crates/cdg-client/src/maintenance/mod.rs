@@ -163,7 +163,9 @@ impl Maintenance {
                     now + duration.saturating_sub(CHECK_INTERVAL) * HASH_BACKOFF_FACTOR;
             }
         }
-        if let Some(deadline) = self.requested_deadline.take_if(|_| self.worker.is_none()) {
+        if replica.confirm_next_file_view()? {
+            self.has_merges_to_prepare = true;
+        } else if let Some(deadline) = self.requested_deadline.take_if(|_| self.worker.is_none()) {
             self.has_merges_to_prepare = false;
             self.start_snapshot_pass(replica, Job::RequestedSnapshots(deadline))?;
         } else if self.has_merges_to_prepare {

@@ -5,6 +5,7 @@
 //! nothing to roll back.
 
 mod actor_tags;
+mod head_views;
 mod races;
 mod requests;
 mod snapshots;
@@ -21,6 +22,7 @@ use cdg_graph::{ActorId, Frontier};
 pub use requests::WriteRequest;
 pub use transcripts::TranscriptFetcher;
 
+use self::head_views::HeadViewMonitor;
 use crate::checkpoint::Checkpointer;
 use crate::sync::StateHashReport;
 use crate::{Document, Error, Store, StoreError};
@@ -37,6 +39,7 @@ pub struct Replica {
     idle_writers: VecDeque<Writer>,
     checkpointer: Checkpointer,
     is_flush_deferred: bool,
+    head_view_monitor: HeadViewMonitor,
 }
 
 /// Returns `CDG_AUTHOR`, else the login name, else `unknown`.
@@ -67,6 +70,9 @@ impl Replica {
 
     /// Leaves it to the first read or write to ingest the store's deltas, and to report their damage.
     pub fn new_unrefreshed(store: Store, author: &str, options: Options) -> Self {
+        if options.reads_head_views && options.reads_snapshots {
+            store.get_head_view_slot().register_reader();
+        }
         let mut checkpointer = Checkpointer::default();
         let document = checkpointer
             .load_document(&store, options)
@@ -78,6 +84,7 @@ impl Replica {
             idle_writers: VecDeque::new(),
             checkpointer,
             is_flush_deferred: false,
+            head_view_monitor: HeadViewMonitor::default(),
         }
     }
 
@@ -89,18 +96,21 @@ impl Replica {
         self.document.get_source()
     }
 
-    /// Does a few milliseconds of the work of merging the runs that arrived since the last read.
-    /// Call it during a large download. Returns whether another call has work at once.
+    /// Does a few milliseconds of the work of merging the runs that arrived since the last read, or
+    /// merges one file that was read through a head view. Call it during and after a large download.
+    /// Returns whether another call has work at once.
     pub fn prepare_merges(&mut self) -> Result<bool, Error> {
         self.refresh()?;
-        Ok(self.document.prepare_merges()?)
+        Ok(self.confirm_next_file_view()? || self.document.prepare_merges()?)
     }
 
     /// Ingests the runs that others have stored. Returns whether there were any.
     pub fn refresh(&mut self) -> Result<bool, Error> {
+        self.confirm_overdue_head_view()?;
         if let Some(document) =
             (self.checkpointer).load_newer_document(&self.document, self.options)
         {
+            self.confirm_head_view()?;
             self.document = document;
             return self.refresh().map(|_| true);
         }

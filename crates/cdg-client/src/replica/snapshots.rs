@@ -13,6 +13,7 @@ impl Replica {
     /// Merges each file with much history beyond its snapshot, and persists a new one, unless another
     /// process is doing so. Call it after bulk writes or a large download, or use [`crate::Maintenance`].
     pub fn save_snapshots(&mut self) -> Result<(), Error> {
+        self.confirm_head_view()?;
         if self.get_store().is_read_only() {
             return Ok(());
         }

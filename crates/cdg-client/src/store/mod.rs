@@ -83,6 +83,8 @@ use log_file::{create_log_file, find_last_generation};
 use parking_lot::MappedMutexGuard;
 use state::{Edit, Identity, State};
 
+use crate::head_view_slot::HeadViewSlot;
+
 /// A handle to a local store. Clones share its state and its listeners.
 #[derive(Clone)]
 pub struct Store {
@@ -110,6 +112,7 @@ struct SharedState {
     files: DataFiles,
     blob_store: Option<Store>,
     listeners: Listeners,
+    head_view_slot: Arc<HeadViewSlot>,
     /// Holds the migrated copy of a read-only store.
     temporary_directory: OnceLock<tempfile::TempDir>,
 }
@@ -225,6 +228,7 @@ impl Store {
             blob_store: (blob_directory.as_deref().map(Self::open_existing)).transpose()?,
             files: DataFiles::new(disk.clone(), &directory),
             listeners: Listeners::default(),
+            head_view_slot: Arc::default(),
             temporary_directory: OnceLock::new(),
             thread: identity.thread,
             cache_key: identity.cache_key,
@@ -279,6 +283,10 @@ impl Store {
     pub(crate) fn compute_cache_digest(&self, bytes: &[u8]) -> [u8; 32] {
         let key = blake3::derive_key("cdg cache digest", &self.shared.cache_key.to_le_bytes());
         blake3::keyed_hash(&key, bytes).into()
+    }
+
+    pub(crate) fn get_head_view_slot(&self) -> &Arc<HeadViewSlot> {
+        &self.shared.head_view_slot
     }
 
     fn lock_state(&self) -> Result<MappedMutexGuard<'_, State>> {

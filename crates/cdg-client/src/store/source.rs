@@ -1,7 +1,9 @@
 //! The store as the source of a `cdg_core::Document`.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use cdg_core::{BlockSource, Source, SourceError};
+use cdg_core::{BlockSource, HeadView, Source, SourceError};
 use cdg_delta::{BlobId, BlobRange, Chunk};
 use cdg_graph::DeltaId;
 
@@ -40,6 +42,14 @@ impl Source for Store {
 
     fn list_blob_ranges(&mut self, blob: BlobId) -> Result<Vec<BlobRange>, SourceError> {
         Ok(Store::list_blob_ranges(self, blob)?)
+    }
+
+    fn get_head_view(&self) -> Option<Arc<HeadView>> {
+        self.get_head_view_slot().get_view()
+    }
+
+    fn is_head_view_expected(&self) -> bool {
+        self.get_head_view_slot().is_view_expected()
     }
 
     fn open_snapshot(&mut self, name: &str) -> Option<Box<dyn BlockSource>> {

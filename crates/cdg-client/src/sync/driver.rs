@@ -1,5 +1,6 @@
 //! The background thread that runs the client state machine on real sockets.
 
+use std::any::Any;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -15,11 +16,13 @@ use parking_lot::Mutex;
 use super::cluster_check::ClusterCheck;
 use super::connection::SocketEvent;
 use super::endpoint::check_cache_address;
+use super::head_views::HeadViewTrigger;
 use super::network::Network;
 use super::restore_check::RestoreCheck;
 use super::{
     Cause, ServerConfig, StateHashReport, SyncError, SyncReport, SyncStatus, SyncTimeout, Until,
 };
+use crate::Store;
 
 /// How often live sync looks for deltas that other processes have saved in the store.
 const STORE_POLL_INTERVAL_MS: u64 = 100;
@@ -85,6 +88,9 @@ impl SyncDriver {
             client.set_cache(address.clone());
         }
         let restore_check = RestoreCheck::new(config.clone());
+        // Other stores only pass deltas on, and merge nothing.
+        let replica_store = (&store as &dyn Any).downcast_ref::<Store>().cloned();
+        let head_view_trigger = HeadViewTrigger::new(config.clone(), replica_store);
         let network = Network::new(config.clone())?;
         let (waker, shared) = (network.get_waker(), Arc::<Mutex<SharedState>>::default());
         let has_other_servers = config.servers.len() > 1;
@@ -97,6 +103,7 @@ impl SyncDriver {
             network,
             restore_check,
             cluster_check,
+            head_view_trigger,
             store: Box::new(store),
             shared: shared.clone(),
             callbacks: HashMap::new(),
@@ -264,6 +271,7 @@ struct Worker {
     network: Network,
     restore_check: RestoreCheck,
     cluster_check: ClusterCheck,
+    head_view_trigger: HeadViewTrigger,
     store: Box<dyn ReplicaStore + Send>,
     shared: Arc<Mutex<SharedState>>,
     callbacks: HashMap<u64, (RequestKind, SyncCallback)>,
@@ -349,6 +357,8 @@ impl Worker {
 
     fn publish_status(&mut self) {
         let status = self.client.get_status();
+        self.head_view_trigger
+            .handle_progress(status.downloaded_count);
         let previous = std::mem::replace(&mut self.shared.lock().status, status.clone());
         if let Some(SyncError::Unavailable(Cause::UnconfirmedRestore {
             timeline,
@@ -404,7 +414,10 @@ impl Worker {
         });
         self.network
             .poll_events(timeout, |socket, event| match event {
-                SocketEvent::Connected => self.client.handle_connected(socket),
+                SocketEvent::Connected => {
+                    self.head_view_trigger.handle_connected();
+                    self.client.handle_connected(socket)
+                }
                 SocketEvent::Received(bytes) => self.client.handle_bytes(socket, bytes),
                 SocketEvent::Closed(error) => self.client.handle_closed(socket, error),
             });

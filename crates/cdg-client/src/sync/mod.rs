@@ -6,6 +6,7 @@ mod config;
 mod connection;
 mod driver;
 mod endpoint;
+pub mod head_views;
 mod layers;
 mod network;
 mod requests;

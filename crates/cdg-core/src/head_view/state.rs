@@ -9,12 +9,12 @@ use std::sync::atomic::AtomicBool;
 use cdg_delta::FileId;
 use cdg_text::FileView;
 use rustc_hash::FxHashMap;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::format::HeadView;
 
 /// What a document has done with head views.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeadViewStatus {
     /// The files that a read has taken from a view.
     pub used_file_count: usize,

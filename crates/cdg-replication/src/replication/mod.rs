@@ -200,6 +200,10 @@ impl Replication {
         }
     }
 
+    pub fn list_voters(&self, shard: ShardId) -> Vec<NodeId> {
+        self.groups[shard as usize].get_replicas().voters.clone()
+    }
+
     /// Whether `node` has missed heartbeats, so that its groups may soon elect other leaders.
     pub fn is_suspected(&self, node: NodeId) -> bool {
         self.context.peers.get_silent_ticks(node) >= SUSPICION_TICKS

@@ -1,5 +1,6 @@
 //! The requests that administrators and other nodes send.
 
+use cdg_client::sync::head_views::protocol::HeadViewRequest;
 use cdg_host::audit::AuditEvent;
 use cdg_index::{Query, Scope};
 use cdg_node::{MembershipChange, NodeId};
@@ -28,6 +29,8 @@ pub(crate) enum AdminRequest {
     PollSearch(SearchPoll),
     /// Needs only a role in the project.
     SearchBlobs(BlobQuery),
+    /// Needs only the read role for its thread.
+    HeadView(HeadViewRequest),
     /// See [`crate::forwarding::ProbeResponder`].
     Probe,
     /// Returns whether the member `node_id` has the node or administrator token with `hash` in its

@@ -14,6 +14,7 @@ use crate::TokenHash;
 use crate::audit::{AuditAction, ReadRecorder, read_audit_page};
 use crate::authenticator::Authenticator;
 use crate::forwarding::{Hop, ProbeResponder};
+use crate::head_views::HeadViewService;
 use crate::inbox::Inbox;
 use crate::index::IndexService;
 use crate::redaction::RedactionService;
@@ -31,6 +32,7 @@ pub(crate) struct AdminService {
     pub audit: Arc<ReadRecorder>,
     pub index: Box<IndexService>,
     pub redaction: Arc<RedactionService>,
+    pub head_views: Arc<HeadViewService>,
     pub certificate_pin: Option<String>,
     pub restore_id: u64,
     pub probes: Arc<ProbeResponder>,
@@ -54,6 +56,7 @@ impl AdminService {
                 | AdminRequest::ReadAudit(_)
                 | AdminRequest::PollSearch(_)
                 | AdminRequest::SearchBlobs(_)
+                | AdminRequest::HeadView(_)
         ) && !identity.has_role(ALL_PROJECTS, AccessRole::Admin)
         {
             return Err(Refusal::Unauthorized(format!(
@@ -110,6 +113,9 @@ impl AdminService {
                     Some(answer) => Ok(answer.encode().into()),
                     None => Err(create_retry_refusal("the index process is restarting")),
                 }
+            }
+            AdminRequest::HeadView(request) => {
+                self.head_views.handle_request(identity, request).await
             }
             AdminRequest::Probe => encode_json(self.probes.answer_probe()),
             AdminRequest::PollSearch(poll) => {

@@ -177,6 +177,16 @@ fn list_node_counters(metrics: &NodeMetrics, counters: &Counters) -> Vec<Sample>
             counters.peer_handshake_failures.get_value(),
         ),
         (
+            "head_views_total",
+            "Head views that merger processes have computed",
+            counters.head_views.get_value(),
+        ),
+        (
+            "head_view_mismatches_total",
+            "Reports of replicas that a head view differs from their merge or from another node's",
+            counters.head_view_mismatches.get_value(),
+        ),
+        (
             "index_restarts_total",
             "Restarts of the index process",
             counters.index_restarts.get_value(),

@@ -47,6 +47,9 @@ pub enum Command {
     /// Search threads for secrets for the node that started this process
     #[command(hide = true)]
     ServeScan,
+    /// Compute the head views of one thread for the node that started this process
+    #[command(hide = true)]
+    ServeMerger,
     /// Create, inspect and change a cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -96,6 +99,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::ServeViewer => cdg_server::run_viewer_worker().map_err(Into::into),
         Command::ServeIndex => cdg_server::run_index_worker().map_err(Into::into),
         Command::ServeScan => cdg_server::redaction::run_scan_worker().map_err(Into::into),
+        Command::ServeMerger => cdg_server::run_merger_worker().map_err(Into::into),
         Command::Search(arguments) => search::run_search(arguments),
         Command::Token(arguments) => token::run_token_command(arguments),
         Command::SignOn(arguments) => sign_on::run_sign_on_command(arguments),

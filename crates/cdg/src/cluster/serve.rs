@@ -53,6 +53,7 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
             create_worker_factory("serve-viewer")?,
             create_worker_factory("serve-index")?,
             create_worker_factory("serve-scan")?,
+            create_worker_factory("serve-merger")?,
             stop_signal.receive_signal(),
         )
     };

@@ -99,6 +99,7 @@ impl Session {
                 "sync_error",
                 status.last_error.map(|error| error.to_string()),
             )
+            .with("head_view", self.replica.get_head_view_status())
             .with("hash_mismatch_count", status.hash_mismatch_count))
     }
 }

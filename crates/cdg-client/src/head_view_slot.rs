@@ -1,0 +1,76 @@
+//! Passes a head view from a store's sync driver to the replicas on that store, within one process.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use cdg_core::HeadView;
+use parking_lot::Mutex;
+
+/// A view stays this long after its catch-up.
+const RETENTION_TIME: Duration = Duration::from_secs(30);
+
+type MismatchCallback = Box<dyn FnOnce() + Send>;
+
+#[derive(Default)]
+struct State {
+    has_reader: bool,
+    is_expected: bool,
+    view: Option<Arc<HeadView>>,
+    expiry_time: Option<Instant>,
+    on_mismatch: Option<MismatchCallback>,
+    has_mismatch: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct HeadViewSlot(Mutex<State>);
+
+impl HeadViewSlot {
+    /// Without a reader, no view is fetched.
+    pub fn register_reader(&self) {
+        self.0.lock().has_reader = true;
+    }
+
+    pub fn needs_view(&self) -> bool {
+        let state = self.0.lock();
+        state.has_reader && !state.has_mismatch
+    }
+
+    pub fn is_view_expected(&self) -> bool {
+        self.0.lock().is_expected
+    }
+
+    pub fn set_view_expected(&self, is_expected: bool) {
+        self.0.lock().is_expected = is_expected;
+    }
+
+    pub fn get_view(&self) -> Option<Arc<HeadView>> {
+        let mut state = self.0.lock();
+        if (state.expiry_time.take_if(|time| *time <= Instant::now())).is_some() {
+            state.view = None;
+        }
+        state.view.clone()
+    }
+
+    pub fn set_view(&self, view: HeadView, on_mismatch: MismatchCallback) {
+        let mut state = self.0.lock();
+        if !state.has_mismatch {
+            (state.view, state.on_mismatch) = (Some(view.into()), Some(on_mismatch));
+            state.expiry_time = None;
+        }
+    }
+
+    pub fn finish_catch_up(&self) {
+        let mut state = self.0.lock();
+        state.is_expected = false;
+        (state.expiry_time).get_or_insert_with(|| Instant::now() + RETENTION_TIME);
+    }
+
+    /// Drops the view, refuses later ones, and tells the cluster.
+    pub fn report_mismatch(&self) {
+        let mut state = self.0.lock();
+        (state.view, state.is_expected, state.has_mismatch) = (None, false, true);
+        if let Some(on_mismatch) = state.on_mismatch.take() {
+            on_mismatch();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! The administrative requests for head views, in JSON. Each needs the read role for its thread.
+
+use cdg_core::{HeadView, HeadViewKey};
+use cdg_graph::DeltaId;
+use serde::{Deserialize, Serialize};
+
+/// The most bytes of a view in one response.
+pub const PAGE_BYTES: usize = 1 << 20;
+/// A larger view is neither served nor fetched.
+pub const MAX_VIEW_BYTES: usize = 64 << 20;
+
+pub type ViewHash = [u8; 32];
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HeadViewRequest {
+    pub thread: String,
+    /// The member that must answer. Any other forwards the request to it.
+    pub node_id: Option<u64>,
+    pub operation: Operation,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    /// Returns the [`Merger`]s of the thread: two, or none.
+    ListMergers,
+    /// Returns the [`MergerState`], as soon as it differs from `known_state`, or after a short time.
+    Poll {
+        catch_up: CatchUp,
+        known_state: Option<MergerState>,
+    },
+    /// Returns the hash of the node's own view for `key`, or `null` if it has none after a short time.
+    ComputeHash { catch_up: CatchUp, key: HeadViewKey },
+    /// Returns a page of the view itself.
+    Read { hash: ViewHash, offset: usize },
+    /// Says that the view with `hash` differs from the replica's merge or, without `is_merged`, from
+    /// the other node's view.
+    ReportMismatch { hash: ViewHash, is_merged: bool },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Merger {
+    pub node_id: u64,
+    pub address: String,
+}
+
+/// What a replica had when its sync began. From these, a node estimates the work that a view saves.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct CatchUp {
+    /// Chosen at random.
+    pub id: u64,
+    pub acknowledged_count: u64,
+    pub unacknowledged_count: u64,
+    pub last_unacknowledged_id: Option<DeltaId>,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MergerState {
+    /// A view would save too little, or the node cannot compute one now.
+    #[default]
+    Idle,
+    Merging,
+    Ready(ViewSummary),
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewSummary {
+    pub key: HeadViewKey,
+    pub hash: ViewHash,
+    pub byte_count: usize,
+}
+
+/// Hashes the result of [`HeadView::encode`].
+pub fn compute_view_hash(bytes: &[u8]) -> ViewHash {
+    blake3::hash(bytes).into()
+}
+
+impl ViewSummary {
+    /// Returns the view in `bytes`, if it is the one that this summary describes.
+    pub(super) fn decode_view(&self, bytes: &bytes::Bytes) -> Option<HeadView> {
+        let view = (compute_view_hash(bytes) == self.hash).then(|| HeadView::decode(bytes))?;
+        view.ok().filter(|view| view.key == self.key)
+    }
+}

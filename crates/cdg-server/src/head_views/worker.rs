@@ -1,0 +1,229 @@
+//! The merger process: merges the log that its node sends, and decides when to build a view.
+
+use std::io;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cdg_client::sync::{RequestClient, ServerConfig};
+use cdg_core::{
+    BlockSource, ErrorKind, HeadViewBuilder, HeadViewKey, Snapshot, Source, SourceError,
+};
+use cdg_delta::{BlobId, Chunk};
+use cdg_graph::DeltaId;
+use cdg_wire::ThreadName;
+
+use super::MIN_BULK_DELTA_COUNT;
+use super::wire::{Input, Output, read_message, write_message};
+use crate::worker::{WorkerSettings, read_settings};
+
+/// The node's threads then get 90% of any core that they need.
+const NICE_INCREMENT: i32 = 10;
+/// The largest file limits what more threads could gain.
+const MAX_THREAD_COUNT: usize = 8;
+const MAX_QUEUED_INPUT_COUNT: usize = 8;
+const MAX_REQUESTED_KEY_COUNT: usize = 16;
+/// A view follows the last large upload by this long, or by the second if others have been announced.
+const QUIET_TIME: Duration = Duration::from_millis(20);
+const EXPECTED_UPLOAD_TIMEOUT: Duration = Duration::from_millis(500);
+/// The longest time for which large uploads defer a view.
+const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(4);
+/// The time between two views that differ only by live edits.
+const LIVE_INTERVAL: Duration = Duration::from_secs(1);
+const BLOB_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Downloads the manifests of imports from the cluster.
+struct ManifestSource {
+    config: ServerConfig,
+    thread: ThreadName,
+}
+
+impl Source for ManifestSource {
+    fn read_chunk(&mut self, delta: DeltaId, _: bool) -> Result<Chunk, SourceError> {
+        let message = format!("a merger does not keep the chunk of delta {delta}");
+        Err(SourceError::new(ErrorKind::Unavailable, message))
+    }
+
+    fn read_blob(&mut self, blob: BlobId) -> Result<Option<Bytes>, SourceError> {
+        RequestClient::new(self.config.clone(), BLOB_TIMEOUT)
+            .and_then(|mut client| client.download_blob(self.thread.get_project(), blob))
+            .map_err(|error| SourceError::new(ErrorKind::Unavailable, error))
+    }
+
+    fn is_blob_erased(&mut self, _: BlobId) -> Result<bool, SourceError> {
+        Ok(true)
+    }
+
+    fn open_snapshot(&mut self, _: &str) -> Option<Box<dyn BlockSource>> {
+        None
+    }
+
+    fn write_snapshots(&mut self, _: Vec<(String, Snapshot)>, _: usize) -> Result<(), SourceError> {
+        Ok(())
+    }
+}
+
+struct Merger {
+    builder: HeadViewBuilder<ManifestSource>,
+    cursor: (u64, u64),
+    has_more: bool,
+    expected_deltas: Vec<DeltaId>,
+    requested_keys: Vec<HeadViewKey>,
+    /// When the log last grew by [`MIN_BULK_DELTA_COUNT`], and its offset then.
+    last_bulk: (Instant, u64),
+    /// When the log first grew after the last look at its head.
+    change_time: Option<Instant>,
+    head_key: Option<HeadViewKey>,
+}
+
+/// Serves a node over standard input and output. The process exits when the node closes them.
+pub fn run_merger_worker() -> io::Result<()> {
+    let settings: WorkerSettings<String> = read_settings()?;
+    // Threads inherit the priority of the one that starts them.
+    rustix::process::nice(NICE_INCREMENT)?;
+    let (sender, inputs) = sync_channel(MAX_QUEUED_INPUT_COUNT);
+    std::thread::Builder::new().spawn(move || forward_inputs(&sender))?;
+    let source = ManifestSource {
+        config: (settings.config.create_client_config()).map_err(io::Error::other)?,
+        thread: settings.argument.parse().map_err(io::Error::other)?,
+    };
+    let merger = Merger {
+        builder: HeadViewBuilder::new(source),
+        cursor: (0, 0),
+        has_more: true,
+        expected_deltas: Vec::new(),
+        requested_keys: Vec::new(),
+        last_bulk: (Instant::now(), 0),
+        change_time: None,
+        head_key: None,
+    };
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(core_count.min(MAX_THREAD_COUNT));
+    let pool = pool.build().map_err(io::Error::other)?;
+    pool.install(move || merger.serve_inputs(inputs))
+}
+
+fn forward_inputs(sender: &SyncSender<Input>) -> ! {
+    let mut input = io::stdin().lock();
+    while read_message(&mut input).is_ok_and(|message| sender.send(message).is_ok()) {}
+    std::process::exit(0)
+}
+
+impl Merger {
+    fn serve_inputs(mut self, inputs: Receiver<Input>) -> io::Result<()> {
+        let mut timeout = Duration::ZERO;
+        loop {
+            match inputs.recv_timeout(timeout) {
+                Ok(input) => {
+                    let others = inputs.try_iter();
+                    self.handle_inputs(std::iter::once(input).chain(others))?;
+                    timeout = Duration::ZERO;
+                }
+                Err(RecvTimeoutError::Timeout) => timeout = self.run_due_work()?,
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+            if !self.has_more
+                && self
+                    .change_time
+                    .is_some_and(|time| time.elapsed() > MAX_DEFERRAL_TIME)
+            {
+                self.build_head_view()?;
+            }
+        }
+    }
+
+    fn handle_inputs(&mut self, inputs: impl Iterator<Item = Input>) -> io::Result<()> {
+        let mut new_chunks = Vec::new();
+        for input in inputs {
+            match input {
+                Input::Chunks {
+                    chunks,
+                    cursor,
+                    has_more,
+                } => {
+                    for bytes in chunks {
+                        new_chunks.push(Chunk::from_bytes(bytes).map_err(io::Error::other)?);
+                    }
+                    (self.cursor, self.has_more) = (cursor, has_more);
+                    self.change_time.get_or_insert_with(Instant::now);
+                }
+                Input::ExpectDelta(id) => self.expected_deltas.push(id),
+                Input::BuildView(key) => {
+                    if self.requested_keys.len() == MAX_REQUESTED_KEY_COUNT {
+                        self.requested_keys.remove(0);
+                    }
+                    self.requested_keys.push(key);
+                }
+            }
+        }
+        if self.cursor.0 >= self.last_bulk.1 + MIN_BULK_DELTA_COUNT {
+            self.last_bulk = (Instant::now(), self.cursor.0);
+        }
+        if !new_chunks.is_empty() {
+            self.builder
+                .add_chunks(&new_chunks)
+                .map_err(io::Error::other)?;
+        }
+        self.expected_deltas
+            .retain(|&id| !self.builder.contains_delta(id));
+        let (offset, _) = self.cursor;
+        for key in Vec::from_iter(
+            self.requested_keys
+                .extract_if(.., |key| key.cursor.0 <= offset),
+        ) {
+            self.send_view(key, false)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the time until the next call, if no input arrives.
+    fn run_due_work(&mut self) -> io::Result<Duration> {
+        let delay = self.get_build_time().map_or(Duration::MAX, |time| {
+            time.saturating_duration_since(Instant::now())
+        });
+        if delay.is_zero() {
+            self.build_head_view()?;
+        } else if !self.builder.prepare_merges().map_err(io::Error::other)? {
+            return Ok(delay);
+        }
+        Ok(Duration::ZERO)
+    }
+
+    fn has_bulk_since_view(&self) -> bool {
+        (self.head_key.as_ref())
+            .is_none_or(|key| self.cursor.0 >= key.cursor.0 + MIN_BULK_DELTA_COUNT)
+    }
+
+    fn get_build_time(&self) -> Option<Instant> {
+        let change_time = self.change_time.filter(|_| !self.has_more)?;
+        Some(
+            match (self.has_bulk_since_view(), self.expected_deltas.is_empty()) {
+                (false, _) => change_time + LIVE_INTERVAL,
+                (true, true) => self.last_bulk.0 + QUIET_TIME,
+                (true, false) => self.last_bulk.0 + EXPECTED_UPLOAD_TIMEOUT,
+            },
+        )
+    }
+
+    fn build_head_view(&mut self) -> io::Result<()> {
+        (self.change_time, self.expected_deltas) = (None, Vec::new());
+        let key = self
+            .builder
+            .create_key(self.cursor)
+            .map_err(io::Error::other)?;
+        let has_same_files = |last: &HeadViewKey| {
+            (&last.version, last.redaction_digest) == (&key.version, key.redaction_digest)
+        };
+        if self.has_bulk_since_view() || !self.head_key.as_ref().is_some_and(has_same_files) {
+            self.head_key = Some(key.clone());
+            self.send_view(key, true)?;
+        }
+        Ok(())
+    }
+
+    fn send_view(&mut self, key: HeadViewKey, is_head: bool) -> io::Result<()> {
+        let view = self.builder.build_view(&key).map_err(io::Error::other)?;
+        let view = view.map(|view| view.encode());
+        write_message(&mut io::stdout().lock(), &Output { key, view, is_head })
+    }
+}
