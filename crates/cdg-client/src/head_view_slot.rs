@@ -18,7 +18,7 @@ struct State {
     view: Option<Arc<HeadView>>,
     expiry_time: Option<Instant>,
     on_mismatch: Option<MismatchCallback>,
-    has_mismatch: bool,
+    is_disabled: bool,
 }
 
 #[derive(Default)]
@@ -32,7 +32,7 @@ impl HeadViewSlot {
 
     pub fn needs_view(&self) -> bool {
         let state = self.0.lock();
-        state.has_reader && !state.has_mismatch
+        state.has_reader && !state.is_disabled
     }
 
     pub fn is_view_expected(&self) -> bool {
@@ -53,7 +53,7 @@ impl HeadViewSlot {
 
     pub fn set_view(&self, view: HeadView, on_mismatch: MismatchCallback) {
         let mut state = self.0.lock();
-        if !state.has_mismatch {
+        if !state.is_disabled {
             (state.view, state.on_mismatch) = (Some(view.into()), Some(on_mismatch));
             state.expiry_time = None;
         }
@@ -65,11 +65,16 @@ impl HeadViewSlot {
         (state.expiry_time).get_or_insert_with(|| Instant::now() + RETENTION_TIME);
     }
 
-    /// Drops the view, refuses later ones, and tells the cluster.
-    pub fn report_mismatch(&self) {
+    /// Drops the view, and refuses later ones.
+    pub fn disable_views(&self) {
         let mut state = self.0.lock();
-        (state.view, state.is_expected, state.has_mismatch) = (None, false, true);
-        if let Some(on_mismatch) = state.on_mismatch.take() {
+        (state.view, state.is_expected, state.is_disabled) = (None, false, true);
+    }
+
+    /// Also tells the cluster.
+    pub fn report_mismatch(&self) {
+        self.disable_views();
+        if let Some(on_mismatch) = self.0.lock().on_mismatch.take() {
             on_mismatch();
         }
     }

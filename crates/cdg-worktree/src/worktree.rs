@@ -511,6 +511,9 @@ pub(crate) fn parse_thread_name(name: &str) -> Result<cdg_wire::ThreadName> {
 /// Starts a background connection for `store`. It is idle until the caller uses it.
 pub fn start_sync_driver(store: &Store, server: &ServerConfig) -> Result<SyncDriver> {
     let thread = parse_thread_name(store.get_thread())?;
+    // Later scans take any difference between the disk and the recorded text for the user's edit, so
+    // a wrong view would be published. A checkout also merges at once, to list its conflicts.
+    store.disable_head_views();
     Ok(SyncDriver::start(server.clone(), thread, store.clone())?)
 }
 

@@ -285,6 +285,11 @@ impl Store {
         blake3::keyed_hash(&key, bytes).into()
     }
 
+    /// Makes the replicas of this handle and its clones read only what they have merged themselves.
+    pub fn disable_head_views(&self) {
+        self.shared.head_view_slot.disable_views();
+    }
+
     pub(crate) fn get_head_view_slot(&self) -> &Arc<HeadViewSlot> {
         &self.shared.head_view_slot
     }

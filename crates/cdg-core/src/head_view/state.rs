@@ -16,6 +16,8 @@ use super::format::HeadView;
 /// What a document has done with head views.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeadViewStatus {
+    /// Whether the source offers a view now.
+    pub is_available: bool,
     /// The files that a read has taken from a view.
     pub used_file_count: usize,
     /// Those of them that the document has not merged yet.

@@ -14,6 +14,7 @@ impl<S: Source> Document<S> {
     pub fn get_head_view_status(&self) -> HeadViewStatus {
         let usage = &self.head_view;
         HeadViewStatus {
+            is_available: self.loader.source.get_head_view().is_some(),
             used_file_count: usage.count_used_files(),
             unconfirmed_file_count: usage.list_unconfirmed().count(),
             has_mismatch: usage.has_mismatch.load(Ordering::Relaxed),

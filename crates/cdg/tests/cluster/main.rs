@@ -9,6 +9,7 @@ mod delegation;
 mod disaster;
 mod failover;
 mod forwarding;
+mod head_views;
 mod lifecycle;
 mod limits;
 mod membership;

@@ -62,6 +62,7 @@ pub fn rejoin_and_edit(
     let message_hash = compute_hash(client.read_cause(&version, path, offset)?);
     sample.ready_ms = get_elapsed_ms();
     sample.ready_cpu_ms = Some(system::get_cpu_time_ms() - start_cpu_ms);
+    sample.head_view_file_count = Some(client.get_status()?.head_view.used_file_count as f64);
     sample.observation = Some(Observation {
         version,
         digest,

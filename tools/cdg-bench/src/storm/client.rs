@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use cdg_client::sync::{ServerConfig, SyncDriver, Until};
 use cdg_client::{Listener, Maintenance, Replica, Store};
-use cdg_core::Unit;
+use cdg_core::{HeadViewStatus, Unit};
 use cdg_graph::{DeltaId, Frontier};
 use cdg_testkit::RpcProcess;
 use serde::Deserialize;
@@ -27,6 +27,8 @@ pub struct Status {
     pub delta_count: u64,
     pub unacknowledged_count: u64,
     pub pending_transcript_bytes: u64,
+    #[serde(default)]
+    pub head_view: HeadViewStatus,
 }
 
 impl Status {
@@ -36,6 +38,7 @@ impl Status {
             delta_count: counts.delta_count,
             unacknowledged_count: counts.unacknowledged_count,
             pending_transcript_bytes: counts.pending_transcript_bytes,
+            head_view: HeadViewStatus::default(),
         })
     }
 }
@@ -166,7 +169,10 @@ impl StormClient for LibraryClient {
     }
 
     fn get_status(&mut self) -> Result<Status> {
-        Status::from_store(self.replica.get_store())
+        Ok(Status {
+            head_view: self.replica.get_head_view_status(),
+            ..Status::from_store(self.replica.get_store())?
+        })
     }
 
     fn verify_files(&mut self, expected: &Description) -> Result<Frontier> {

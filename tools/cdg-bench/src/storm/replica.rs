@@ -62,11 +62,15 @@ pub fn run_worker(arguments: &Arguments) -> Result<()> {
     let get_elapsed_ms = || to_milliseconds(start.elapsed().unwrap_or_default());
     let start_cpu_s = system::get_process_cpu_seconds(pid);
     let get_cpu_ms = || Some(1e3 * (system::get_process_cpu_seconds(pid)? - start_cpu_s?));
-    let mut acknowledged_ms = None;
+    let (mut acknowledged_ms, mut confirmed_ms) = (None, None);
     let mut wait_until = |client: &mut dyn StormClient, is_done: &dyn Fn(&Status) -> bool| loop {
         let status = client.get_status()?;
         if status.unacknowledged_count == 0 {
             acknowledged_ms.get_or_insert_with(get_elapsed_ms);
+        }
+        ensure!(!status.head_view.has_mismatch, "a head view was wrong");
+        if status.head_view.used_file_count > 0 && status.head_view.unconfirmed_file_count == 0 {
+            confirmed_ms.get_or_insert_with(get_elapsed_ms);
         }
         if is_done(&status) && acknowledged_ms.is_some() {
             return anyhow::Ok(get_elapsed_ms());
@@ -100,6 +104,10 @@ pub fn run_worker(arguments: &Arguments) -> Result<()> {
     client.flush_store()?;
     let (rejoin_ms, cpu_ms) = (get_elapsed_ms(), get_cpu_ms());
     let (bytes_sent, bytes_received) = client.get_traffic().unzip();
+    wait_until(&mut *client, &|status| {
+        status.head_view.unconfirmed_file_count == 0
+    })?;
+    let head_view = client.get_status()?.head_view;
     print_json_line(&Sample {
         acknowledged_ms: client
             .get_acknowledged_ms()?
@@ -110,6 +118,9 @@ pub fn run_worker(arguments: &Arguments) -> Result<()> {
         edited_ms,
         ready_ms,
         rejoin_ms,
+        confirmed_ms: confirmed_ms.or(Some(read_ms)),
+        confirmed_cpu_ms: get_cpu_ms(),
+        head_view_file_count: Some(head_view.used_file_count as f64),
         ready_cpu_ms,
         cpu_ms,
         bytes_sent,

@@ -26,6 +26,10 @@ pub struct Sample {
     pub ready_ms: f64,
     /// Every transcript is in the local store too, and that is fsynced.
     pub rejoin_ms: f64,
+    /// The replica's own merge has confirmed what it read through a head view. Without one, it is `read_ms`.
+    pub confirmed_ms: Option<f64>,
+    pub confirmed_cpu_ms: Option<f64>,
+    pub head_view_file_count: Option<f64>,
     pub ready_cpu_ms: Option<f64>,
     pub cpu_ms: Option<f64>,
     pub bytes_sent: Option<u64>,

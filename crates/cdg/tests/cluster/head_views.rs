@@ -1,0 +1,474 @@
+//! Head views on real nodes, and behind mock nodes that alter them.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use cdg_client::sync::head_views::protocol::{
+    CatchUp, HeadViewRequest, Merger, MergerState, Operation, ViewHash, compute_view_hash,
+};
+use cdg_client::sync::{RequestClient, ServerConfig, SyncDriver, SyncError, Until};
+use cdg_client::{Replica, Store};
+use cdg_core::{BlameSpan, HeadView, HeadViewStatus, Options, Redaction, Unit};
+use cdg_delta::{FileMode, Role, TextRange};
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, Endpoint, wait_until};
+use cdg_wire::{
+    ClientFrame, Refusal, Request, Response, ServerDecoder, ServerEncoder, ServerFrame,
+};
+use parking_lot::Mutex;
+use rand::prelude::*;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::{BINARY, Client, THREAD, create_token, start_cluster};
+
+const PATH: &str = "shared.txt";
+const FORK_COUNT: u64 = 10;
+const SPLICES_PER_FORK: u64 = 6_000;
+/// A fetch gives up sooner, so an overloaded machine needs another sync.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
+/// The view of a file without visible characters.
+const EMPTY_FILE_VIEW: &[u8] = &[0; 5];
+
+type FileContent = (String, Vec<BlameSpan>);
+
+struct LibraryClient {
+    replica: Replica,
+    driver: SyncDriver,
+    _directory: TempDir,
+}
+
+fn create_config(endpoint: &Endpoint) -> ServerConfig {
+    ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token)
+}
+
+impl LibraryClient {
+    fn sync_new_store(endpoint: &Endpoint, reads_head_views: bool) -> Self {
+        let directory = TempDir::new().unwrap();
+        let store = Store::open(directory.path(), THREAD).unwrap();
+        let options = Options {
+            reads_head_views,
+            ..Options::default()
+        };
+        let replica = Replica::with_options(store.clone(), "joelle", options).unwrap();
+        let driver =
+            SyncDriver::start(create_config(endpoint), THREAD.parse().unwrap(), store).unwrap();
+        driver.sync_until(Until::Files, DEFAULT_TIMEOUT).unwrap();
+        Self {
+            replica,
+            driver,
+            _directory: directory,
+        }
+    }
+
+    /// Returns a new replica that has been offered a view, and has read nothing.
+    fn sync_with_view(endpoint: &Endpoint) -> Self {
+        let sync_new_store = || {
+            let client = Self::sync_new_store(endpoint, true);
+            let has_view = || client.get_status().is_available.then_some(());
+            wait_until("the view arrives", ATTEMPT_TIMEOUT, has_view).ok()?;
+            Some(client)
+        };
+        wait_until("a sync gets a view", DEFAULT_TIMEOUT, sync_new_store).unwrap()
+    }
+
+    fn get_status(&self) -> HeadViewStatus {
+        self.replica.get_head_view_status()
+    }
+
+    fn read_file(&mut self) -> FileContent {
+        let head = self.replica.get_head().unwrap();
+        let document = self.replica.get_document();
+        let spans = document.blame_file(&head, PATH, 0, None, Unit::Utf8);
+        (document.read_file(&head, PATH).unwrap(), spans.unwrap())
+    }
+}
+
+/// Uploads concurrent forks of one file, and returns their writer, which uses no view.
+fn upload_forks(endpoint: &Endpoint) -> LibraryClient {
+    let mut writer = LibraryClient::sync_new_store(endpoint, false);
+    let (replica, mut rng) = (&mut writer.replica, StdRng::seed_from_u64(1));
+    let create_file = |transaction: &mut cdg_client::Transaction| {
+        transaction.append_message(Role::User, "Write the file", None, None)?;
+        transaction.create_file(PATH, &"base téxt\n".repeat(1000), FileMode::Regular)
+    };
+    let ((), base) = replica.write_at(None, create_file).unwrap();
+    for _ in 0..FORK_COUNT {
+        replica.rotate_actor();
+        let splices =
+            Vec::from_iter((0..SPLICES_PER_FORK).map(|_| (rng.random_range(0..10_000), 1, "né")));
+        let edit_file = |transaction: &mut cdg_client::Transaction| {
+            transaction.edit_file(PATH, &splices, Unit::Scalar)
+        };
+        replica.write_at(Some(&base), edit_file).unwrap();
+    }
+    writer.driver.sync(DEFAULT_TIMEOUT).unwrap();
+    writer
+}
+
+/// Makes one new replica of [`upload_forks`] worth a view.
+fn lower_threshold(cluster: Cluster) -> Cluster {
+    for index in 0..cluster.get_node_count() {
+        let add_limit = |text| format!("{text}[limits]\nhead_view_min_deltas = 1000\n");
+        cluster.edit_config(index, add_limit).unwrap();
+        cluster.restart_node(index).unwrap();
+    }
+    cluster.wait_until_healthy().unwrap();
+    cluster
+}
+
+fn sum_metric(cluster: &Cluster, name: &str) -> u64 {
+    let values = (0..cluster.get_node_count()).map(|index| cluster.get_metric(index, name));
+    values.map(Option::unwrap).sum()
+}
+
+fn wait_for_mismatch_report(cluster: &Cluster) {
+    let has_report = || (sum_metric(cluster, "cdg_head_view_mismatches_total") > 0).then_some(());
+    wait_until("a mismatch is reported", DEFAULT_TIMEOUT, has_report).unwrap();
+}
+
+fn send_operation(
+    endpoint: &Endpoint,
+    node_id: Option<u64>,
+    operation: Operation,
+) -> Result<Bytes, SyncError> {
+    let request = HeadViewRequest {
+        thread: THREAD.to_owned(),
+        node_id,
+        operation,
+    };
+    let mut client = RequestClient::new(create_config(endpoint), DEFAULT_TIMEOUT)?;
+    client.send_admin(json!({ "head_view": request }).to_string().into())
+}
+
+fn list_mergers(endpoint: &Endpoint) -> Vec<Merger> {
+    serde_json::from_slice(&send_operation(endpoint, None, Operation::ListMergers).unwrap())
+        .unwrap()
+}
+
+/// Answers for every node of a cluster. Sessions are redirected, and the nodes in `lying_ids` empty
+/// every file of their views.
+struct MockNodes {
+    cluster: Endpoint,
+    address: String,
+    lying_ids: Vec<u64>,
+    /// Whether those nodes still report the hash of the true view.
+    keeps_hashes: bool,
+    wrong_views: Mutex<Vec<(ViewHash, Bytes)>>,
+}
+
+impl MockNodes {
+    fn start(cluster: &Cluster, lying_indexes: &[usize], keeps_hashes: bool) -> Endpoint {
+        let (listener, endpoint) = (
+            TcpListener::bind("127.0.0.1:0").unwrap(),
+            cluster.get_endpoint(),
+        );
+        let mergers = list_mergers(&endpoint);
+        let nodes = Arc::new(Self {
+            cluster: endpoint.clone(),
+            address: listener.local_addr().unwrap().to_string(),
+            lying_ids: Vec::from_iter(lying_indexes.iter().map(|&index| mergers[index].node_id)),
+            keeps_hashes,
+            wrong_views: Mutex::default(),
+        });
+        let addresses = vec![nodes.address.clone()];
+        std::thread::spawn(move || {
+            for stream in listener.incoming().map_while(Result::ok) {
+                let nodes = nodes.clone();
+                std::thread::spawn(move || nodes.serve_connection(stream));
+            }
+        });
+        Endpoint {
+            addresses,
+            ..endpoint
+        }
+    }
+
+    fn serve_connection(&self, mut stream: TcpStream) -> Option<()> {
+        let (mut decoder, mut encoder, mut input) = (
+            ServerDecoder::default(),
+            ServerEncoder::default(),
+            BytesMut::new(),
+        );
+        loop {
+            let frame = match decoder.decode_frame(&mut input).ok()? {
+                Some(ClientFrame::Ping) => ServerFrame::Pong,
+                Some(ClientFrame::Open(_) | ClientFrame::Route { .. }) => {
+                    ServerFrame::Refused(Refusal::Redirect {
+                        address: self.cluster.addresses[0].clone(),
+                    })
+                }
+                Some(ClientFrame::Request {
+                    id,
+                    request: Request::Admin(payload),
+                }) => ServerFrame::Response {
+                    id,
+                    result: Ok(Response::Admin(self.answer_request(&payload)?)),
+                },
+                Some(_) => continue,
+                None => {
+                    let mut buffer = [0; 4096];
+                    let byte_count = stream.read(&mut buffer).ok().filter(|&count| count > 0)?;
+                    input.extend_from_slice(&buffer[..byte_count]);
+                    continue;
+                }
+            };
+            let mut output = Vec::new();
+            encoder.encode_frame(&frame, &mut output);
+            stream.write_all(&output).ok()?;
+        }
+    }
+
+    /// Returns the hash that a lying node reports for the true `hash`, and the size of its view.
+    fn alter_view(&self, node_id: Option<u64>, hash: ViewHash) -> Option<(ViewHash, usize)> {
+        let bytes = send_operation(&self.cluster, node_id, Operation::Read { hash, offset: 0 });
+        let mut view = HeadView::decode(&bytes.ok()?).unwrap();
+        (view.files.iter_mut()).for_each(|(_, bytes)| *bytes = EMPTY_FILE_VIEW.into());
+        let bytes = view.encode();
+        let hash = if self.keeps_hashes {
+            hash
+        } else {
+            compute_view_hash(&bytes)
+        };
+        self.wrong_views.lock().push((hash, bytes.clone()));
+        Some((hash, bytes.len()))
+    }
+
+    fn answer_request(&self, payload: &[u8]) -> Option<Bytes> {
+        let request = serde_json::from_slice::<Value>(payload).ok()?["head_view"].take();
+        let HeadViewRequest {
+            node_id, operation, ..
+        } = serde_json::from_value(request).ok()?;
+        let is_lying = node_id.is_some_and(|id| self.lying_ids.contains(&id));
+        if let (true, Operation::Read { hash, .. }) = (is_lying, &operation) {
+            let views = self.wrong_views.lock();
+            return Some(views.iter().find(|view| view.0 == *hash)?.1.clone());
+        }
+        let response = send_operation(&self.cluster, node_id, operation.clone()).ok()?;
+        let altered = match operation {
+            Operation::ListMergers => {
+                let mut mergers: Vec<Merger> = serde_json::from_slice(&response).unwrap();
+                (mergers.iter_mut()).for_each(|merger| merger.address.clone_from(&self.address));
+                json!(mergers)
+            }
+            Operation::Poll { .. } if is_lying => {
+                let mut state = serde_json::from_slice(&response).unwrap();
+                if let MergerState::Ready(summary) = &mut state {
+                    let (hash, byte_count) = self.alter_view(node_id, summary.hash)?;
+                    if !self.keeps_hashes {
+                        (summary.hash, summary.byte_count) = (hash, byte_count);
+                    }
+                }
+                json!(state)
+            }
+            Operation::ComputeHash { .. } if is_lying => {
+                let hash: Option<ViewHash> = serde_json::from_slice(&response).unwrap();
+                json!(hash.and_then(|hash| Some(self.alter_view(node_id, hash)?.0)))
+            }
+            _ => return Some(response),
+        };
+        Some(altered.to_string().into())
+    }
+}
+
+#[test]
+fn a_replica_reads_and_edits_through_a_view_and_then_confirms_it() {
+    let cluster = lower_threshold(start_cluster());
+    let mut writer = upload_forks(&cluster.get_endpoint());
+    let mut reader = LibraryClient::sync_with_view(&cluster.get_endpoint());
+    assert!(reader.read_file() == writer.read_file());
+    let edit_file = |transaction: &mut cdg_client::Transaction| {
+        transaction.edit_file(PATH, &[(7, 20, "edit")], Unit::Scalar)
+    };
+    reader.replica.write(edit_file).unwrap();
+    let edited = reader.read_file();
+    assert_eq!(reader.get_status().unconfirmed_file_count, 1);
+
+    while reader.replica.prepare_merges().unwrap() {}
+    let status = reader.get_status();
+    assert_eq!(
+        (
+            status.used_file_count,
+            status.unconfirmed_file_count,
+            status.has_mismatch
+        ),
+        (1, 0, false)
+    );
+    reader.driver.sync(DEFAULT_TIMEOUT).unwrap();
+    writer.driver.sync(DEFAULT_TIMEOUT).unwrap();
+    assert!(reader.read_file() == edited && writer.read_file() == edited);
+}
+
+#[test]
+fn rpc_uses_a_view_and_confirms_it_in_the_background() {
+    let cluster = lower_threshold(start_cluster());
+    let (expected, _) = upload_forks(&cluster.get_endpoint()).read_file();
+    let get_status = |client: &mut Client| client.call("get_status", json!({}))["head_view"].take();
+    // The process merges by itself once it is idle, so a slow view goes unused.
+    let read_through_view = || {
+        let mut client = Client::start(&cluster.get_endpoint(), THREAD);
+        client.call("sync", json!({"until": "files"}));
+        let has_view = || (get_status(&mut client)["is_available"] == true).then_some(());
+        wait_until("the view arrives", ATTEMPT_TIMEOUT, has_view).ok()?;
+        assert!(client.call("read_file", json!({"path": PATH}))["text"] == expected);
+        (get_status(&mut client)["used_file_count"] == 1).then_some(client)
+    };
+    let mut client = wait_until("a read uses a view", DEFAULT_TIMEOUT, read_through_view).unwrap();
+    let is_confirmed =
+        || Some(get_status(&mut client)).filter(|status| status["unconfirmed_file_count"] == 0);
+    let status = wait_until("the view is confirmed", DEFAULT_TIMEOUT, is_confirmed).unwrap();
+    assert_eq!(status["has_mismatch"], false);
+}
+
+#[test]
+fn the_view_of_one_lying_node_is_reported_and_not_used() {
+    for lying_index in [0, 1] {
+        let cluster = lower_threshold(start_cluster());
+        let expected = upload_forks(&cluster.get_endpoint()).read_file();
+        let endpoint = MockNodes::start(&cluster, &[lying_index], false);
+        let sync_until_report = || {
+            let reader = LibraryClient::sync_new_store(&endpoint, true);
+            let has_report =
+                || (sum_metric(&cluster, "cdg_head_view_mismatches_total") > 0).then_some(());
+            wait_until("a mismatch is reported", ATTEMPT_TIMEOUT, has_report).ok()?;
+            Some(reader)
+        };
+        let mut reader = wait_until(
+            "a replica compares hashes",
+            DEFAULT_TIMEOUT,
+            sync_until_report,
+        )
+        .unwrap();
+        assert!(reader.read_file() == expected);
+        assert_eq!(reader.get_status(), HeadViewStatus::default());
+    }
+}
+
+#[test]
+fn bytes_without_the_agreed_hash_are_read_from_the_other_node() {
+    let cluster = lower_threshold(start_cluster());
+    let expected = upload_forks(&cluster.get_endpoint()).read_file();
+    let endpoint = MockNodes::start(&cluster, &[0], true);
+    // Each replica reads first from a random node.
+    for _ in 0..6 {
+        let mut reader = LibraryClient::sync_with_view(&endpoint);
+        assert!(reader.read_file() == expected);
+        assert_eq!(reader.get_status().used_file_count, 1);
+    }
+}
+
+#[test]
+fn the_view_of_two_wrong_nodes_is_dropped_and_reported_after_the_own_merge() {
+    let cluster = lower_threshold(start_cluster());
+    let mut writer = upload_forks(&cluster.get_endpoint());
+    let endpoint = MockNodes::start(&cluster, &[0, 1], false);
+    let mut reader = LibraryClient::sync_with_view(&endpoint);
+    assert_eq!(reader.read_file().0, "");
+    let head = writer.replica.get_head().unwrap();
+    let compute_hash = |client: &mut LibraryClient| {
+        client
+            .replica
+            .get_document()
+            .compute_file_hash(&head)
+            .unwrap()
+    };
+    assert_eq!(compute_hash(&mut reader), compute_hash(&mut writer));
+    assert!(reader.read_file() == writer.read_file());
+    let status = reader.get_status();
+    assert!(status.has_mismatch && !status.is_available);
+    wait_for_mismatch_report(&cluster);
+}
+
+#[test]
+fn a_redaction_ends_the_use_of_earlier_views() {
+    let cluster = lower_threshold(start_cluster());
+    let mut writer = upload_forks(&cluster.get_endpoint());
+    let [mut unread, mut read] =
+        [(); 2].map(|()| LibraryClient::sync_with_view(&cluster.get_endpoint()));
+    let original = read.read_file();
+    let ranges = original.1[..50].iter().map(|span| TextRange {
+        delta: span.delta,
+        offset: 0,
+        length: 1,
+    });
+    let redaction = Redaction {
+        ranges: ranges.collect(),
+        ..Redaction::default()
+    };
+    (writer
+        .replica
+        .write(|transaction| transaction.redact(redaction.clone())))
+    .unwrap();
+    writer.driver.sync(DEFAULT_TIMEOUT).unwrap();
+    let expected = writer.read_file();
+    assert!(expected.0 != original.0);
+    for (client, used_file_count) in [(&mut unread, 0), (&mut read, 1)] {
+        client.driver.sync(DEFAULT_TIMEOUT).unwrap();
+        assert!(client.read_file() == expected);
+        let status = client.replica.confirm_head_view().unwrap();
+        assert_eq!(
+            (status.used_file_count, status.has_mismatch),
+            (used_file_count, false)
+        );
+    }
+    let read_new_view = || {
+        let mut client = LibraryClient::sync_with_view(&cluster.get_endpoint());
+        assert!(client.read_file() == expected);
+        (client.get_status().used_file_count == 1).then_some(())
+    };
+    wait_until("a view has the redaction", DEFAULT_TIMEOUT, read_new_view).unwrap();
+}
+
+#[test]
+fn the_remaining_nodes_compute_views_after_a_merger_has_died() {
+    let cluster = lower_threshold(start_cluster());
+    let endpoint = cluster.get_endpoint();
+    let expected = upload_forks(&endpoint).read_file();
+    let address = list_mergers(&endpoint).remove(0).address;
+    let index = endpoint
+        .addresses
+        .iter()
+        .position(|other| *other == address);
+    cluster.kill_node(index.unwrap()).unwrap();
+    assert!(LibraryClient::sync_new_store(&endpoint, true).read_file() == expected);
+    let mut reader = LibraryClient::sync_with_view(&endpoint);
+    assert!(reader.read_file() == expected);
+    assert_eq!(reader.get_status().used_file_count, 1);
+}
+
+#[test]
+fn one_node_offers_no_view_and_a_small_catch_up_starts_no_merger() {
+    let single_node = lower_threshold(Cluster::start(BINARY, 1).unwrap());
+    assert!(list_mergers(&single_node.get_endpoint()).is_empty());
+
+    let cluster = start_cluster();
+    let endpoint = cluster.get_endpoint();
+    upload_forks(&endpoint);
+    let poll_merger = |id, unacknowledged_count| {
+        let catch_up = CatchUp {
+            id,
+            acknowledged_count: 0,
+            unacknowledged_count,
+            last_unacknowledged_id: None,
+        };
+        let poll = Operation::Poll {
+            catch_up,
+            known_state: None,
+        };
+        serde_json::from_slice::<MergerState>(&send_operation(&endpoint, Some(1), poll).unwrap())
+            .unwrap()
+    };
+    assert!(poll_merger(0, 0) == MergerState::Idle);
+    assert!(poll_merger(1, 50_000) == MergerState::Idle);
+    assert!((2..20).any(|id| poll_merger(id, 50_000) != MergerState::Idle));
+}
+
+#[test]
+fn views_need_the_read_role() {
+    let cluster = start_cluster();
+    let endpoint = create_token(&cluster, "--user ann --role other=read");
+    let result = send_operation(&endpoint, None, Operation::ListMergers);
+    assert!(matches!(result, Err(SyncError::Unauthorized(_))));
+}
