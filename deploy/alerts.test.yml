@@ -123,6 +123,18 @@ tests:
         exp_alerts:
           - exp_labels: { job: "cdg", instance: "node1", severity: "critical" }
             exp_annotations: { summary: "Clients of node1 reported different states for one version." }
+  - name: CdgWrongHeadView
+    interval: 1m
+    input_series:
+      - series: cdg_head_view_mismatches_total{job="cdg",instance="node1"}
+        values: 0x4 1x25
+    alert_rule_test:
+      - { eval_time: 4m, alertname: CdgWrongHeadView }
+      - eval_time: 25m
+        alertname: CdgWrongHeadView
+        exp_alerts:
+          - exp_labels: { job: "cdg", instance: "node1", severity: "critical" }
+            exp_annotations: { summary: "Clients of node1 reported a wrong head view." }
   - name: CdgConnectionLimitReached
     interval: 1m
     input_series:

@@ -62,6 +62,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Clients of {{ $labels.instance }} reported different states for one version."
+      - alert: CdgWrongHeadView
+        expr: increase(cdg_head_view_mismatches_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Clients of {{ $labels.instance }} reported a wrong head view."
       - alert: CdgConnectionLimitReached
         expr: increase(cdg_excess_connections_total[5m]) > 0
         labels: { severity: warning }

@@ -77,6 +77,13 @@ export interface SyncReport {
   is_erasure_pending: boolean;
 }
 
+export interface HeadViewStatus {
+  is_available: boolean;
+  used_file_count: number;
+  unconfirmed_file_count: number;
+  has_mismatch: boolean;
+}
+
 export interface Status {
   branch: string;
   version: Version;
@@ -86,6 +93,7 @@ export interface Status {
   connected: boolean;
   sync_error: string | null;
   hash_mismatch_count: number;
+  head_view?: HeadViewStatus;
 }
 
 export interface FileChange {

@@ -123,6 +123,13 @@ class SyncReport(TypedDict):
     is_erasure_pending: bool
 
 
+class HeadViewStatus(TypedDict):
+    is_available: bool
+    used_file_count: int
+    unconfirmed_file_count: int
+    has_mismatch: bool
+
+
 class Status(TypedDict):
     branch: str
     version: Version
@@ -132,6 +139,7 @@ class Status(TypedDict):
     connected: bool
     sync_error: str | None
     hash_mismatch_count: int
+    head_view: NotRequired[HeadViewStatus]
 
 
 class FileChange(TypedDict):

@@ -34,6 +34,11 @@ impl<S: Source> Document<S> {
             && self.head_view.list_unconfirmed().next().is_none()
     }
 
+    /// Returns whether the next read of the large files will probably need no merge.
+    pub(crate) fn has_unused_head_view(&self) -> bool {
+        self.is_head_view_expected() && self.loader.source.get_head_view().is_some()
+    }
+
     /// Accepts the source's view, once the document has its deltas and exactly its redactions.
     pub(crate) fn update_head_view(&mut self) {
         let Some(view) = self.loader.source.get_head_view() else {

@@ -33,6 +33,7 @@ use crate::authenticator::Authenticator;
 use crate::config::Limits;
 use crate::counters::Counters;
 use crate::forwarding::{Links, Routes, Upstream};
+use crate::head_views::SiteViewCache;
 use crate::inbox::Inbox;
 use crate::refusal::create_retry_refusal;
 use crate::tls::Tls;
@@ -72,6 +73,7 @@ pub(crate) struct ClientContext {
     slots: ConnectionSlots,
     /// Bounds the share of the workers that TLS handshakes take.
     handshake_slots: Semaphore,
+    site_view_cache: SiteViewCache,
 }
 
 struct ConnectionSlots {
@@ -123,6 +125,7 @@ impl ClientContext {
             routes,
             budgets: ReceiveBudgets::new(&limits, worker_count),
             slots: ConnectionSlots::new(&limits),
+            site_view_cache: SiteViewCache::default(),
             handshake_slots: Semaphore::new(HANDSHAKES_PER_WORKER * worker_count),
         })
     }

@@ -78,8 +78,11 @@ impl Client {
         let admin = match &self.context.backend {
             Backend::Member { admin, .. } => admin,
             Backend::Site(upstream) => {
-                return upstream
-                    .send_request(&self.forwarder, incoming.request)
+                let forward = |request| upstream.send_request(&self.forwarder, request);
+                return self
+                    .context
+                    .site_view_cache
+                    .handle_request(incoming.request, forward)
                     .await;
             }
         };

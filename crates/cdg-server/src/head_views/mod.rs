@@ -5,6 +5,7 @@
 //! it saves them `head_view_min_deltas` together, and no request of a sync ever waits for one.
 
 mod process;
+mod site_cache;
 mod thread_state;
 mod wire;
 mod worker;
@@ -25,6 +26,7 @@ use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
+pub(crate) use self::site_cache::SiteViewCache;
 use self::thread_state::{ThreadState, Views};
 pub use self::worker::run_merger_worker;
 use crate::config::Config;
@@ -159,7 +161,7 @@ impl HeadViewService {
             voters.retain(|&id| id == own_id || !node.is_suspected(id));
             voters.sort_unstable_by_key(|&id| (Some(id) == leader, id));
             let mergers = voters.into_iter().filter_map(|node_id| {
-                let address = node.get_address(node_id)?.to_owned();
+                let address = Some(node.get_address(node_id)?.to_owned());
                 Some(Merger { node_id, address })
             });
             Some(Vec::from_iter(mergers.take(2))).filter(|mergers| mergers.len() == 2)

@@ -14,6 +14,7 @@ use cdg_client::{Replica, Store};
 use cdg_core::{BlameSpan, HeadView, HeadViewStatus, Options, Redaction, Unit};
 use cdg_delta::{FileMode, Role, TextRange};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, Endpoint, wait_until};
+use cdg_wire::negotiation::{GREETING, GREETING_REPLY};
 use cdg_wire::{
     ClientFrame, Refusal, Request, Response, ServerDecoder, ServerEncoder, ServerFrame,
 };
@@ -153,6 +154,7 @@ fn list_mergers(endpoint: &Endpoint) -> Vec<Merger> {
 struct MockNodes {
     cluster: Endpoint,
     address: String,
+    host_address: String,
     lying_ids: Vec<u64>,
     /// Whether those nodes still report the hash of the true view.
     keeps_hashes: bool,
@@ -169,6 +171,7 @@ impl MockNodes {
         let nodes = Arc::new(Self {
             cluster: endpoint.clone(),
             address: listener.local_addr().unwrap().to_string(),
+            host_address: cluster.get_node(cluster.find_host(THREAD).unwrap()).address,
             lying_ids: Vec::from_iter(lying_indexes.iter().map(|&index| mergers[index].node_id)),
             keeps_hashes,
             wrong_views: Mutex::default(),
@@ -192,12 +195,14 @@ impl MockNodes {
             ServerEncoder::default(),
             BytesMut::new(),
         );
+        stream.read_exact(&mut [0; GREETING.len()]).ok()?;
+        stream.write_all(GREETING_REPLY).ok()?;
         loop {
             let frame = match decoder.decode_frame(&mut input).ok()? {
                 Some(ClientFrame::Ping) => ServerFrame::Pong,
                 Some(ClientFrame::Open(_) | ClientFrame::Route { .. }) => {
                     ServerFrame::Refused(Refusal::Redirect {
-                        address: self.cluster.addresses[0].clone(),
+                        address: self.host_address.clone(),
                     })
                 }
                 Some(ClientFrame::Request {
@@ -237,7 +242,11 @@ impl MockNodes {
     }
 
     fn answer_request(&self, payload: &[u8]) -> Option<Bytes> {
-        let request = serde_json::from_slice::<Value>(payload).ok()?["head_view"].take();
+        let request: Value = serde_json::from_slice(payload).ok()?;
+        let Some(request) = request.get("head_view").cloned() else {
+            let client = RequestClient::new(create_config(&self.cluster), DEFAULT_TIMEOUT);
+            return client.ok()?.send_admin(payload.to_vec().into()).ok();
+        };
         let HeadViewRequest {
             node_id, operation, ..
         } = serde_json::from_value(request).ok()?;
@@ -250,7 +259,7 @@ impl MockNodes {
         let altered = match operation {
             Operation::ListMergers => {
                 let mut mergers: Vec<Merger> = serde_json::from_slice(&response).unwrap();
-                (mergers.iter_mut()).for_each(|merger| merger.address.clone_from(&self.address));
+                (mergers.iter_mut()).for_each(|merger| merger.address = Some(self.address.clone()));
                 json!(mergers)
             }
             Operation::Poll { .. } if is_lying => {
@@ -426,7 +435,7 @@ fn the_remaining_nodes_compute_views_after_a_merger_has_died() {
     let cluster = lower_threshold(start_cluster());
     let endpoint = cluster.get_endpoint();
     let expected = upload_forks(&endpoint).read_file();
-    let address = list_mergers(&endpoint).remove(0).address;
+    let address = list_mergers(&endpoint).remove(0).address.unwrap();
     let index = endpoint
         .addresses
         .iter()

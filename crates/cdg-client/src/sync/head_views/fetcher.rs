@@ -22,7 +22,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_PROGRESS_DELTA_COUNT: u64 = 5_000;
 /// A catch-up ends after this long without progress; the second while a view is being computed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-const MERGING_TIMEOUT: Duration = Duration::from_secs(5);
+const MERGING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the bytes that a catch-up spends on views which a growing thread outdates.
 const MAX_FETCH_COUNT: usize = 4;
 /// After a failure, the mergers are located again this often.
@@ -44,9 +44,9 @@ impl NodeClient {
         merger: Option<&Merger>,
     ) -> Result<Self, SyncError> {
         let mut config = config.clone();
-        if let Some(merger) = merger {
-            config.servers.retain(|server| *server != merger.address);
-            config.servers.insert(0, merger.address.clone());
+        if let Some(address) = merger.and_then(|merger| merger.address.as_ref()) {
+            config.servers.retain(|server| server != address);
+            config.servers.insert(0, address.clone());
         }
         Ok(Self {
             client: RequestClient::new(config, REQUEST_TIMEOUT)?,

@@ -41,7 +41,8 @@ pub enum Operation {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Merger {
     pub node_id: u64,
-    pub address: String,
+    /// `None` if the replica must reach the node through its own servers.
+    pub address: Option<String>,
 }
 
 /// What a replica had when its sync began. From these, a node estimates the work that a view saves.

@@ -85,11 +85,15 @@ impl Session {
             .as_ref()
             .map(SyncDriver::get_status)
             .unwrap_or_default();
-        let result = self.use_branch(parameters, "branch", |replica| {
+        let mut result = self.use_branch(parameters, "branch", |replica| {
             Ok(JsonObject::default()
                 .with("version", replica.get_head()?)
                 .with("branch", replica.get_branch()))
         })?;
+        let head_view = self.replica.get_head_view_status();
+        if head_view != Default::default() {
+            result = result.with("head_view", head_view);
+        }
         Ok(result
             .with("delta_count", counts.delta_count)
             .with("unacknowledged_count", counts.unacknowledged_count)
@@ -99,7 +103,6 @@ impl Session {
                 "sync_error",
                 status.last_error.map(|error| error.to_string()),
             )
-            .with("head_view", self.replica.get_head_view_status())
             .with("hash_mismatch_count", status.hash_mismatch_count))
     }
 }
