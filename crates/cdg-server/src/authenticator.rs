@@ -55,9 +55,11 @@ impl Grant {
     }
 
     pub async fn wait_until_invalid(&self) {
+        // Each poll of the connection locks this token, so the connections of one user must not share it.
+        let revocation = self.revocation.child_token();
         let _ = tokio::time::timeout(
             self.lifetime.unwrap_or(Duration::MAX),
-            self.revocation.cancelled(),
+            revocation.cancelled(),
         )
         .await;
     }
