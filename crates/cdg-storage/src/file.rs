@@ -177,6 +177,10 @@ impl File {
         result.map_err(|error| StorageError::from_write(&self.name, error))
     }
 
+    pub fn release_cache(&self, end_offset: u64) {
+        self.handle.release_cache(end_offset);
+    }
+
     pub fn sync_data(&self) -> Result<()> {
         let result = self.handle.sync_data();
         result.map_err(|error| StorageError::from_sync(&self.name, error))

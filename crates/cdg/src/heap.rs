@@ -2,29 +2,50 @@
 //!
 //! mimalloc never unmaps an arena, and a node's large buffers fragment its arenas to more than twice
 //! their live size. Separate mappings waste nothing, but a new one costs a page fault for each 4 KiB.
-//! The pool therefore keeps the most recently freed ones. See `journal/node-memory.md`.
+//! The pool therefore keeps the most recently freed ones.
+//!
+//! A virtual machine serves first accesses at about 300 MB/s for each thread, which is less than a storm
+//! uploads. So while the pool grows, other threads prepare its next buffers. See `journal/node-memory.md`.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 
 use mimalloc::MiMalloc;
 
-const MIN_LARGE_BYTES: usize = 128 << 10;
+const MIN_LARGE_BYTES: usize = 64 << 10;
 const SIZE_CLASSES_PER_DOUBLING: usize = 4;
 /// A buffer of more than this fraction of the pool is unmapped when it is freed.
 const MAX_POOLED_DIVISOR: usize = 8;
 const MAPPING_ALIGNMENT: usize = 16;
 
-pub struct Heap(Mutex<Pool>);
+/// Buffers up to this size are prepared. It covers every packet and log entry of a backlog.
+const MAX_PREPARED_BYTES: usize = 320 << 10;
+/// The most buffers of one size that are prepared or requested.
+const MAX_PREPARED_COUNT: usize = 8;
+const PAGE_BYTES: usize = 4096;
+
+pub struct Heap {
+    pool: Mutex<Pool>,
+    mapping_requested: Condvar,
+}
+
+struct FreeMapping {
+    address: usize,
+    size: usize,
+    /// Whether it was prepared, and has not been used yet.
+    is_new: bool,
+}
 
 /// Its collections allocate less than `MIN_LARGE_BYTES` at a time, which does not take the lock again.
 struct Pool {
     /// Zero while mimalloc serves all sizes.
     max_free_bytes: usize,
     free_bytes: usize,
-    /// The address and the size of each free mapping, oldest first.
-    free_mappings: VecDeque<(usize, usize)>,
+    /// Oldest first.
+    free_mappings: VecDeque<FreeMapping>,
+    /// The sizes of the mappings to prepare.
+    requested_sizes: VecDeque<usize>,
     /// The mappings in use.
     used_addresses: BTreeSet<usize>,
 }
@@ -43,18 +64,21 @@ fn get_mapping_layout(size: usize) -> Layout {
 
 impl Heap {
     pub const fn new() -> Self {
-        Self(Mutex::new(Pool {
-            max_free_bytes: 0,
-            free_bytes: 0,
-            free_mappings: VecDeque::new(),
-            used_addresses: BTreeSet::new(),
-        }))
+        Self {
+            pool: Mutex::new(Pool {
+                max_free_bytes: 0,
+                free_bytes: 0,
+                free_mappings: VecDeque::new(),
+                requested_sizes: VecDeque::new(),
+                used_addresses: BTreeSet::new(),
+            }),
+            mapping_requested: Condvar::new(),
+        }
     }
 
     /// Maps large buffers separately from now on, and keeps up to `max_free_bytes` of them for reuse.
     pub fn enable_pool(&self, max_free_bytes: usize) {
-        let max_list_bytes =
-            2 * size_of::<(usize, usize)>() * (max_free_bytes / MIN_LARGE_BYTES + 1);
+        let max_list_bytes = 2 * size_of::<FreeMapping>() * (max_free_bytes / MIN_LARGE_BYTES + 1);
         assert!(
             max_list_bytes < MIN_LARGE_BYTES,
             "max_free_bytes {max_free_bytes} is too large"
@@ -68,8 +92,26 @@ impl Heap {
         self.lock_pool().max_free_bytes = max_free_bytes;
     }
 
+    /// Waits until the pool needs a buffer, and adds one whose pages are present.
+    pub fn prepare_mapping(&self) {
+        let is_idle = |pool: &mut Pool| pool.requested_sizes.is_empty();
+        let pool = self.mapping_requested.wait_while(self.lock_pool(), is_idle);
+        let size = (pool.unwrap_or_else(PoisonError::into_inner).requested_sizes).pop_front();
+        let layout = get_mapping_layout(size.expect("the queue is not empty"));
+        // SAFETY: `layout` is not empty, the writes are within it, and nothing else has the mapping.
+        unsafe {
+            let pointer = System.alloc(layout);
+            if !pointer.is_null() {
+                for offset in (0..layout.size()).step_by(PAGE_BYTES) {
+                    pointer.add(offset).write_volatile(0);
+                }
+                self.free_mapping(pointer, layout.size(), true);
+            }
+        }
+    }
+
     fn lock_pool(&self) -> MutexGuard<'_, Pool> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.pool.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     #[inline]
@@ -84,7 +126,15 @@ impl Heap {
 
     fn allocate_mapping(&self, size: usize, is_zeroed: bool) -> *mut u8 {
         let layout = get_mapping_layout(size);
-        let address = self.lock_pool().take_mapping(layout.size());
+        let mut pool = self.lock_pool();
+        let mapping = pool.take_mapping(layout.size());
+        let is_requested = mapping.as_ref().is_none_or(|mapping| mapping.is_new)
+            && pool.request_mappings(layout.size());
+        drop(pool);
+        if is_requested {
+            self.mapping_requested.notify_one();
+        }
+        let address = mapping.map(|mapping| mapping.address);
         // SAFETY: `layout` is not empty, and a free mapping has its size and no other user.
         let pointer = unsafe {
             match address.map(std::ptr::with_exposed_provenance_mut::<u8>) {
@@ -109,10 +159,13 @@ impl Heap {
     /// # Safety
     ///
     /// `pointer` must be a mapping for `size` bytes that nothing uses any more.
-    unsafe fn free_mapping(&self, pointer: *mut u8, size: usize) {
-        let mut excess =
-            (self.lock_pool()).add_mapping(pointer.addr(), get_mapping_layout(size).size());
-        while let Some((address, size)) = excess {
+    unsafe fn free_mapping(&self, pointer: *mut u8, size: usize, is_new: bool) {
+        let mut excess = self.lock_pool().add_mapping(FreeMapping {
+            address: pointer.expose_provenance(),
+            size: get_mapping_layout(size).size(),
+            is_new,
+        });
+        while let Some(FreeMapping { address, size, .. }) = excess {
             let pointer = std::ptr::with_exposed_provenance_mut(address);
             // SAFETY: the pool has given up this mapping, which was allocated with that layout.
             unsafe { System.dealloc(pointer, get_mapping_layout(size)) };
@@ -141,27 +194,42 @@ impl Pool {
         size <= self.max_free_bytes / MAX_POOLED_DIVISOR
     }
 
-    fn take_mapping(&mut self, size: usize) -> Option<usize> {
-        let index = (self.free_mappings.iter()).rposition(|mapping| mapping.1 == size)?;
+    fn take_mapping(&mut self, size: usize) -> Option<FreeMapping> {
+        let index = (self.free_mappings.iter()).rposition(|mapping| mapping.size == size)?;
         self.free_bytes -= size;
-        self.free_mappings.remove(index).map(|mapping| mapping.0)
+        self.free_mappings.remove(index)
+    }
+
+    /// Requests two mappings for one that was not reused, so that the stock grows with the demand.
+    /// Returns whether it has requested any.
+    fn request_mappings(&mut self, size: usize) -> bool {
+        let free_sizes = self.free_mappings.iter().map(|mapping| &mapping.size);
+        let sizes = free_sizes.chain(&self.requested_sizes);
+        let stock_count = sizes.filter(|&&other| other == size).count();
+        let count = match size {
+            ..=MAX_PREPARED_BYTES => MAX_PREPARED_COUNT.saturating_sub(stock_count).min(2),
+            _ => 0,
+        };
+        self.requested_sizes
+            .extend(std::iter::repeat_n(size, count));
+        count > 0
     }
 
     /// Returns the first mapping that must be unmapped as a result.
-    fn add_mapping(&mut self, address: usize, size: usize) -> Option<(usize, usize)> {
-        self.used_addresses.remove(&address);
-        if !self.is_pooled_size(size) {
-            return Some((address, size));
+    fn add_mapping(&mut self, mapping: FreeMapping) -> Option<FreeMapping> {
+        self.used_addresses.remove(&mapping.address);
+        if !self.is_pooled_size(mapping.size) {
+            return Some(mapping);
         }
-        self.free_bytes += size;
-        self.free_mappings.push_back((address, size));
+        self.free_bytes += mapping.size;
+        self.free_mappings.push_back(mapping);
         self.pop_excess()
     }
 
-    fn pop_excess(&mut self) -> Option<(usize, usize)> {
+    fn pop_excess(&mut self) -> Option<FreeMapping> {
         let mapping =
             (self.free_mappings).pop_front_if(|_| self.free_bytes > self.max_free_bytes)?;
-        self.free_bytes -= mapping.1;
+        self.free_bytes -= mapping.size;
         Some(mapping)
     }
 }
@@ -192,7 +260,7 @@ unsafe impl GlobalAlloc for Heap {
         // SAFETY: the caller guarantees that `pointer` is a live buffer with `layout`.
         unsafe {
             match self.is_mapping(pointer, layout) {
-                true => self.free_mapping(pointer, layout.size()),
+                true => self.free_mapping(pointer, layout.size(), false),
                 false => MiMalloc.dealloc(pointer, layout),
             }
         }
@@ -263,6 +331,30 @@ mod tests {
                     .iter()
                     .all(|&byte| byte == 0)
             );
+        }
+    }
+
+    #[test]
+    fn buffers_are_prepared_only_while_the_pool_grows() {
+        let (heap, layout) = (Heap::new(), Layout::new::<[u8; MIB / 4]>());
+        heap.enable_pool(16 * MIB);
+        let prepare_mappings = || {
+            while !heap.lock_pool().requested_sizes.is_empty() {
+                heap.prepare_mapping();
+            }
+        };
+        // SAFETY: each buffer is freed at most once, with its layout.
+        unsafe {
+            for _ in 0..20 {
+                heap.dealloc(heap.alloc(layout), layout);
+            }
+            prepare_mappings();
+            assert_eq!(get_usage(&heap), (3 * MIB / 4, 0));
+            for _ in 0..20 {
+                assert!(!heap.alloc(layout).is_null());
+                prepare_mappings();
+            }
+            assert_eq!(get_usage(&heap), (MAX_PREPARED_COUNT * MIB / 4, 20));
         }
     }
 

@@ -54,4 +54,6 @@ pub trait DiskFile: Send + Sync {
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the content and the length durable.
     fn sync_data(&self) -> io::Result<()>;
+    /// Hints that the synced bytes before `end_offset` will not be read soon.
+    fn release_cache(&self, _end_offset: u64) {}
 }

@@ -106,4 +106,12 @@ impl DiskFile for File {
     fn sync_data(&self) -> io::Result<()> {
         File::sync_data(self)
     }
+
+    #[cfg(target_os = "linux")]
+    fn release_cache(&self, end_offset: u64) {
+        if let Some(length) = std::num::NonZeroU64::new(end_offset) {
+            // A failure only keeps the pages cached.
+            let _ = rustix::fs::fadvise(self, 0, Some(length), rustix::fs::Advice::DontNeed);
+        }
+    }
 }

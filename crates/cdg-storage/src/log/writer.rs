@@ -9,6 +9,11 @@ use crate::file::{Directory, File, FileName};
 
 /// A large frame is written in steps of this size, through a buffer that stays in the processor's cache.
 const MAX_WRITE_BYTES: usize = 512 << 10;
+/// After a frame of this size, the log leaves the page cache. The next frames then reuse those pages,
+/// which in a virtual machine is five times as fast as taking new ones.
+const MIN_UNCACHED_FRAME_BYTES: u64 = 256 << 10;
+/// Writes end at a multiple of this, so that overwriting a file which is not cached never reads it.
+const PAGE_BYTES: u64 = 4096;
 
 pub(super) struct LogWriter {
     file: File,
@@ -105,12 +110,17 @@ impl LogWriter {
         })?;
         let marker_end = frame_end + HEADER_BYTES as u64;
         let mut file_length = self.file_length;
+        let mut write_end = marker_end.next_multiple_of(PAGE_BYTES).min(file_length);
         if marker_end > file_length {
             file_length = marker_end.next_multiple_of(self.extension_bytes as u64);
-            buffer.resize((file_length - offset) as usize, 0);
+            write_end = file_length;
         }
+        buffer.resize((write_end - offset) as usize, 0);
         file.write_at(offset, buffer)?;
         file.sync_data()?;
+        if frame_end - self.end_offset >= MIN_UNCACHED_FRAME_BYTES {
+            file.release_cache(frame_end - frame_end % PAGE_BYTES);
+        }
         self.file_length = file_length;
         self.end_offset = frame_end;
         self.write_sync_marker();

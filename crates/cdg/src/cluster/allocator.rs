@@ -6,6 +6,24 @@ use libmimalloc_sys::{mi_option_set, mi_option_t};
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
 
+/// The total size of the freed large buffers that a node keeps for reuse.
+const BUFFER_POOL_BYTES: usize = 64 << 20;
+const PREPARING_THREAD_COUNT: usize = 2;
+
+/// Maps large buffers separately, and starts the threads that prepare them. See [`crate::heap`].
+pub fn start_buffer_pool() -> std::io::Result<()> {
+    crate::ALLOCATOR.enable_pool(BUFFER_POOL_BYTES);
+    for _ in 0..PREPARING_THREAD_COUNT {
+        let builder = std::thread::Builder::new().name("cdg-buffers".into());
+        builder.spawn(|| {
+            loop {
+                crate::ALLOCATOR.prepare_mapping();
+            }
+        })?;
+    }
+    Ok(())
+}
+
 /// Keeps freed memory for the next memtable. By default it returns to the kernel after a second,
 /// and the node thread then stalls on page faults after every flush. See `journal/fleet.md`.
 pub fn delay_memory_release() {

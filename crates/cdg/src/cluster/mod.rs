@@ -23,9 +23,6 @@ mod upgrade;
 
 use std::process::ExitCode;
 
-/// The total size of the freed large buffers that a node keeps for reuse.
-const NODE_BUFFER_POOL_BYTES: usize = 64 << 20;
-
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Sync scripted replicas on a temporary cluster, through a network cut and a host failure
@@ -91,10 +88,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(arguments) => demo::run_demo(arguments),
         Command::Threads(arguments) => threads::run_threads_command(arguments),
-        Command::Serve(arguments) => {
-            crate::ALLOCATOR.enable_pool(NODE_BUFFER_POOL_BYTES);
-            return serve::run_node(arguments);
-        }
+        Command::Serve(arguments) => return serve::run_node(arguments),
         Command::Cache(arguments) => cache::run_cache_command(arguments),
         Command::ServeViewer => cdg_server::run_viewer_worker().map_err(Into::into),
         Command::ServeIndex => cdg_server::run_index_worker().map_err(Into::into),

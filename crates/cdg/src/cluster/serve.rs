@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
-use super::allocator::delay_memory_release;
+use super::allocator::{delay_memory_release, start_buffer_pool};
 use super::signals::StopSignal;
 
 /// Further lines are dropped while nothing reads standard error, so that logging never blocks a node.
@@ -34,6 +34,7 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
     #[cfg(target_os = "linux")]
     super::allocator::disable_huge_pages();
     delay_memory_release();
+    start_buffer_pool().context("failed to start a thread")?;
     let mut stop_signal = StopSignal::install()?;
 
     // A node with a dead thread must not keep answering heartbeats.
