@@ -68,7 +68,7 @@ impl Default for HostConfig {
             result_key: [0; 32],
             get_unix_ms: None,
             max_pending_bytes: 128 << 20,
-            transfer_window_bytes: 8 << 20,
+            transfer_window_bytes: 6 << 20,
             commit_window_bytes: 4 << 20,
             min_large_upload_bytes: 16 << 10,
             local_validation_count: 2,

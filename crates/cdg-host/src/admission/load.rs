@@ -15,8 +15,10 @@ const STARTING_BACKLOG_COUNT: usize = 16;
 const LASTING_BACKLOG_COUNT: usize = 3;
 /// A slow client keeps uploading after this time, but no longer holds back downloads.
 const BACKLOG_TIMEOUT_MS: u64 = 1500;
-/// What large downloads may send in each millisecond while they are limited.
-const DOWNLOAD_BYTES_PER_MS: usize = 50_000;
+/// What large downloads may send in each millisecond from the busy node, whose link limits the uploads,
+/// and from its followers.
+const HOST_BYTES_PER_MS: usize = 20_000;
+const FOLLOWER_BYTES_PER_MS: usize = 50_000;
 /// After this time, that rate doubles in each interval, so that endless uploads starve no download.
 const MIN_RATE_DURATION_MS: u64 = 2000;
 const DOUBLING_INTERVAL_MS: u64 = 500;
@@ -47,8 +49,10 @@ pub(super) struct LoadState {
 
 struct DownloadLimit {
     start_ms: u64,
-    /// What is left until the next tick.
+    /// For the time until the next tick.
     budget_bytes: usize,
+    /// A turn may exceed the budget, and the excess counts against the next one.
+    sent_bytes: usize,
 }
 
 impl LoadState {
@@ -71,26 +75,38 @@ impl LoadState {
             true => write_load != WriteLoad::Low || backlog_count >= LASTING_BACKLOG_COUNT,
         };
         let interval_ms = now_ms - std::mem::replace(&mut self.last_tick_ms, now_ms);
-        let start_ms = self.limit.take().map_or(now_ms, |limit| limit.start_ms);
+        let (start_ms, debt_bytes) = (self.limit.take()).map_or((now_ms, 0), |limit| {
+            (
+                limit.start_ms,
+                limit.sent_bytes.saturating_sub(limit.budget_bytes),
+            )
+        });
         if self.is_busy || self.is_receiving_backlog {
             let doubling_count = (now_ms - start_ms)
                 .saturating_sub(MIN_RATE_DURATION_MS)
                 .div_ceil(DOUBLING_INTERVAL_MS);
-            let byte_count = DOWNLOAD_BYTES_PER_MS * interval_ms.min(MAX_TICK_INTERVAL_MS) as usize;
+            let bytes_per_ms = match self.is_busy {
+                true => HOST_BYTES_PER_MS,
+                false => FOLLOWER_BYTES_PER_MS,
+            };
+            let byte_count = bytes_per_ms * interval_ms.min(MAX_TICK_INTERVAL_MS) as usize;
             self.limit = Some(DownloadLimit {
                 start_ms,
                 budget_bytes: byte_count << doubling_count.min(MAX_DOUBLING_COUNT),
+                sent_bytes: debt_bytes,
             });
         }
     }
 
     pub fn get_download_budget(&self) -> usize {
-        (self.limit.as_ref()).map_or(usize::MAX, |limit| limit.budget_bytes)
+        (self.limit.as_ref()).map_or(usize::MAX, |limit| {
+            limit.budget_bytes.saturating_sub(limit.sent_bytes)
+        })
     }
 
     pub fn record_download(&mut self, byte_count: usize) {
         if let Some(limit) = &mut self.limit {
-            limit.budget_bytes = limit.budget_bytes.saturating_sub(byte_count);
+            limit.sent_bytes += byte_count;
         }
     }
 }
@@ -114,8 +130,10 @@ mod tests {
     #[test]
     fn downloads_are_limited_until_the_backlogs_have_arrived() {
         let mut state = create_busy_state();
-        state.record_download(100_000);
-        assert_eq!(state.get_download_budget(), 400_000);
+        state.record_download(250_000);
+        assert_eq!(state.get_download_budget(), 0);
+        state.handle_tick(20, WriteLoad::Low);
+        assert_eq!(state.get_download_budget(), 150_000);
         for connection in (0..STARTING_BACKLOG_COUNT).rev() {
             state.remove_backlog(connection as ConnectionId);
             state.handle_tick(20, WriteLoad::Low);

@@ -16,7 +16,9 @@ use crate::history::History;
 use crate::replica_set::{LogPosition, ReplicaSet};
 
 /// Unacknowledged append messages for each follower of one group.
-pub(super) const MAX_INFLIGHT_APPENDS: usize = 64;
+pub(super) const MAX_INFLIGHT_APPENDS: usize = 128;
+/// The capacity that an empty log keeps.
+const MIN_ENTRY_CAPACITY: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct ReplicaLog {
@@ -90,7 +92,7 @@ impl ReplicaLog {
             self.base = LogPosition::from(&entry);
         }
         if self.entries.is_empty() {
-            self.entries.shrink_to(MAX_INFLIGHT_APPENDS);
+            self.entries.shrink_to(MIN_ENTRY_CAPACITY);
         }
     }
 

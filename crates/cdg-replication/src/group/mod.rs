@@ -8,6 +8,7 @@
 //! log records, messages and outputs.
 
 mod balance;
+mod chain;
 mod configuration;
 mod divergence;
 mod election;

@@ -22,7 +22,7 @@ use super::bandwidth::Bandwidth;
 use super::slow_links::start_cluster;
 use crate::cluster::caches::Caches;
 use crate::cluster::{
-    CacheOptions, Cluster, Notification, SocketEvent, format_address, get_cache_address,
+    CacheOptions, Cluster, Notification, SocketEvent, StopMode, format_address, get_cache_address,
 };
 
 const STEP: Duration = Duration::from_micros(250);
@@ -63,6 +63,7 @@ struct Outcome {
     uploaded_bytes: u64,
     refusal_count: u64,
     remote_validation_count: u64,
+    chained_bytes: u64,
     /// What the nodes have sent to replicas.
     downloaded_bytes: u64,
     /// How often a cache has left a source, and how many replicas have left their caches.
@@ -318,6 +319,7 @@ fn run_cached_storm(
     for metrics in cluster.list_metrics() {
         outcome.uploaded_bytes += metrics.host.uploaded_bytes;
         outcome.remote_validation_count += metrics.host.remote_validation_count;
+        outcome.chained_bytes += metrics.replication.chained_bytes;
         outcome.refusal_count += metrics.host.refusal_count;
         outcome.downloaded_bytes += metrics.host.downloaded_bytes;
     }
@@ -377,6 +379,52 @@ fn followers_validate_the_uploads_of_a_busy_host() {
         outcome.acknowledged_ms < control.acknowledged_ms + 30,
         "{outcome:?}; on the host alone {control:?}"
     );
+}
+
+#[test]
+fn host_sends_one_copy_until_a_follower_fails() {
+    let storm = Storm {
+        replica_count: 60,
+        keystroke_count: 10_000,
+        transcript_bytes: 600_000,
+        encoding_ms: 0,
+        link_bytes_per_second: 100_000_000,
+        ends_with_uploads: true,
+    };
+    let outcome = run_storm(storm, 0, |_| {});
+    assert!(
+        outcome.chained_bytes > outcome.uploaded_bytes * 9 / 10,
+        "{outcome:?}"
+    );
+    let link_ms = outcome.uploaded_bytes * 1000 / storm.link_bytes_per_second;
+    assert!(outcome.acknowledged_ms < link_ms * 3 / 2, "{outcome:?}");
+    for follower_index in 0..2 {
+        let mut is_stopped = false;
+        let faulty = run_cached_storm(
+            storm,
+            0,
+            0,
+            |_| {},
+            |cluster, elapsed_ms| {
+                if elapsed_ms >= link_ms / 2 && !std::mem::replace(&mut is_stopped, true) {
+                    let shard = get_thread_shard(
+                        &STORM_THREAD.parse().unwrap(),
+                        cluster.get_options().shard_count,
+                    );
+                    let host = cluster.get_node(1).unwrap().get_leader(shard);
+                    let mut followers = cluster.list_nodes();
+                    followers.retain(|&node| Some(node) != host);
+                    cluster.stop_node(followers[follower_index], StopMode::PowerLoss);
+                }
+            },
+        );
+        // A silent follower delays the commits by at most three ticks.
+        assert!(
+            faulty.live_ms < outcome.live_ms + 400,
+            "{faulty:?}; {outcome:?}"
+        );
+        assert!(faulty.acknowledged_ms < 2 * link_ms + 400, "{faulty:?}");
+    }
 }
 
 #[test]
