@@ -43,6 +43,8 @@ pub struct CacheConnection {
     received_bytes: u64,
     has_new_input: bool,
     output: Vec<u8>,
+    /// Blocks from the host. Each has its own buffer, so that no allocation grows to the whole window.
+    encoded_blocks: Vec<Vec<u8>>,
     /// The reference that applies to the host's next frame.
     reference: Option<Box<BlockReference>>,
     queue: VecDeque<(ServerFrame, Option<AwaitedBlock>)>,
@@ -65,6 +67,7 @@ impl CacheConnection {
             received_bytes: 0,
             has_new_input: false,
             output: Vec::new(),
+            encoded_blocks: Vec::new(),
             reference: None,
             queue: VecDeque::new(),
             wait_start_ms: Some(transport.now_ms),
@@ -193,7 +196,9 @@ impl CacheConnection {
                     block.get_ciphertext().len() as u64,
                 );
                 if self.add_block(&block) > 0 {
-                    CacheFrame::Block(*block).encode(&mut self.output);
+                    let mut bytes = Vec::new();
+                    CacheFrame::Block(*block).encode(&mut bytes);
+                    self.encoded_blocks.push(bytes);
                 }
             }
             (ServerFrame::Refused(_), _) => {
@@ -259,18 +264,21 @@ impl CacheConnection {
     }
 
     pub fn has_output(&self) -> bool {
-        self.is_connected && !self.output.is_empty()
+        self.is_connected && !(self.output.is_empty() && self.encoded_blocks.is_empty())
     }
 
     /// Ends a turn.
     pub fn flush_output(&mut self, transport: &mut Transport) {
         self.wait_start_ms = self.is_waiting().then_some(transport.now_ms);
         if self.has_output() {
-            transport.bytes_sent += self.output.len() as u64;
-            transport.outputs.push_back(ClientOutput::Send {
-                socket: self.id,
-                bytes: mem::take(&mut self.output),
-            });
+            let requests = Some(mem::take(&mut self.output)).filter(|bytes| !bytes.is_empty());
+            for bytes in requests.into_iter().chain(self.encoded_blocks.drain(..)) {
+                transport.bytes_sent += bytes.len() as u64;
+                transport.outputs.push_back(ClientOutput::Send {
+                    socket: self.id,
+                    bytes,
+                });
+            }
         }
     }
 

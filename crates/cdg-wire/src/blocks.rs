@@ -16,6 +16,7 @@ use bytes::{Bytes, BytesMut};
 use cdg_delta::DecodeError;
 use cdg_delta::binary::Reader;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use serde::{Deserialize, Serialize};
 
 use crate::write_list;
 
@@ -26,11 +27,11 @@ pub const BLOCK_TAG_BYTES: usize = 16;
 /// The most caches in one route.
 pub const MAX_ROUTE_LENGTH: usize = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlockId(pub [u8; 32]);
 
 /// It depends on the whole plaintext, so it never encrypts a second one and needs no nonce.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockKey([u8; 32]);
 
 impl fmt::Debug for BlockKey {

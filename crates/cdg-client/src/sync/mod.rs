@@ -1,6 +1,7 @@
 //! Sync with a cluster: the sockets, TLS and background thread around
 //! [`cdg_sync::SyncClient`]. It uses no async runtime, so commands start quickly.
 
+mod cached_pages;
 mod cluster_check;
 mod config;
 mod connection;

@@ -179,13 +179,11 @@ impl ThreadState {
     pub fn publish_view(&self, Output { key, view, is_head }: Output) {
         let view = view.filter(|bytes| bytes.len() <= MAX_VIEW_BYTES);
         let view = view.map(|bytes| (compute_view_hash(&bytes), bytes));
+        let head = (view.as_ref().filter(|_| is_head))
+            .map(|(hash, bytes)| ViewSummary::new(key.clone(), *hash, bytes));
         self.views.send_modify(|views| {
             if is_head {
-                views.head = view.as_ref().map(|(hash, bytes)| ViewSummary {
-                    key: key.clone(),
-                    hash: *hash,
-                    byte_count: bytes.len(),
-                });
+                views.head = head;
             }
             views.recent.retain(|(other, _)| *other != key);
             views.recent.push_back((key, view));

@@ -13,7 +13,7 @@ use cdg_client::sync::{RequestClient, ServerConfig, SyncDriver, SyncError, Until
 use cdg_client::{Replica, Store};
 use cdg_core::{BlameSpan, HeadView, HeadViewStatus, Options, Redaction, Unit};
 use cdg_delta::{FileMode, Role, TextRange};
-use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, Endpoint, wait_until};
+use cdg_testkit::{CacheProcess, Cluster, DEFAULT_TIMEOUT, Endpoint, Signal, wait_until};
 use cdg_wire::negotiation::{GREETING, GREETING_REPLY};
 use cdg_wire::{
     ClientFrame, Refusal, Request, Response, ServerDecoder, ServerEncoder, ServerFrame,
@@ -42,7 +42,10 @@ struct LibraryClient {
 }
 
 fn create_config(endpoint: &Endpoint) -> ServerConfig {
-    ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token)
+    ServerConfig {
+        cache: endpoint.environment.get("CDG_CACHE").cloned(),
+        ..ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token)
+    }
 }
 
 impl LibraryClient {
@@ -480,4 +483,26 @@ fn views_need_the_read_role() {
     let endpoint = create_token(&cluster, "--user ann --role other=read");
     let result = send_operation(&endpoint, None, Operation::ListMergers);
     assert!(matches!(result, Err(SyncError::Unauthorized(_))));
+}
+
+#[test]
+fn replicas_share_a_view_through_their_cache_and_do_without_a_paused_one() {
+    let (cluster, cache) = (
+        lower_threshold(start_cluster()),
+        CacheProcess::start(BINARY, &[]).unwrap(),
+    );
+    let expected = upload_forks(&cluster.get_endpoint()).read_file();
+    let endpoint = (cluster.get_endpoint()).with_variable("CDG_CACHE", &cache.get_address());
+    // The log is too small for the cache, so its metrics count only the view.
+    let has_served_view = || {
+        assert!(LibraryClient::sync_with_view(&endpoint).read_file() == expected);
+        cache
+            .get_metric("to_replicas_bytes_total")
+            .filter(|&byte_count| byte_count > 0)
+    };
+    let served_bytes =
+        wait_until("the cache serves a view", DEFAULT_TIMEOUT, has_served_view).unwrap();
+    assert!(cache.get_metric("stored_bytes").unwrap() < 2 * served_bytes);
+    cache.send_signal(Signal::Stop);
+    assert!(LibraryClient::sync_with_view(&endpoint).read_file() == expected);
 }

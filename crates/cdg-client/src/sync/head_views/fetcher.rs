@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cdg_core::ENGINE_VERSION;
+use cdg_core::{ENGINE_VERSION, HeadView};
 use serde::de::DeserializeOwned;
 
 use super::SharedStore;
@@ -14,6 +14,7 @@ use super::protocol::{
 };
 use crate::Store;
 use crate::head_view_slot::HeadViewSlot;
+use crate::sync::cached_pages::read_cached_pages;
 use crate::sync::{RequestClient, ServerConfig, SyncError};
 
 /// Longer than a node holds a request.
@@ -79,9 +80,30 @@ impl NodeClient {
     }
 
     fn read_view(&mut self, summary: &ViewSummary) -> Result<Bytes, SyncError> {
-        let (offsets, hash) = ((0..summary.byte_count).step_by(PAGE_BYTES), summary.hash);
-        let pages = self.send_operations(offsets.map(|offset| Operation::Read { hash, offset }))?;
+        let pages = self.read_pages(summary, 0..summary.byte_count.div_ceil(PAGE_BYTES))?;
         Ok(pages.concat().into())
+    }
+
+    fn read_pages(
+        &mut self,
+        summary: &ViewSummary,
+        indexes: impl Iterator<Item = usize>,
+    ) -> Result<Vec<Bytes>, SyncError> {
+        let (offsets, hash) = (indexes.map(|index| index * PAGE_BYTES), summary.hash);
+        self.send_operations(offsets.map(|offset| Operation::Read { hash, offset }))
+    }
+
+    /// Reads from this node only the pages that the cache at `address` asks for.
+    fn read_cached_view(&mut self, address: &str, summary: &ViewSummary) -> Option<HeadView> {
+        if summary.page_names.len() != summary.byte_count.div_ceil(PAGE_BYTES) {
+            return None;
+        }
+        let pages = read_cached_pages(address, &summary.hash, &summary.page_names, |indexes| {
+            (self.read_pages(summary, indexes.iter().copied())).map_err(std::io::Error::other)
+        });
+        let pages = pages
+            .inspect_err(|error| tracing::debug!(%error, "the cache has not supplied a head view"));
+        summary.decode_view(&pages.ok()?.concat().into())
     }
 }
 
@@ -221,7 +243,8 @@ impl Fetcher {
             })
     }
 
-    /// Reads the view from either node, and from the other if those bytes do not have its hash.
+    /// Reads the view from the cache or from either node, and from the next of them if those bytes do not
+    /// have its hash.
     fn fetch_view(
         &mut self,
         nodes: &mut [NodeClient; 2],
@@ -229,13 +252,18 @@ impl Fetcher {
     ) -> Result<(), SyncError> {
         self.slot.set_view_expected(true);
         let first_index = usize::from(rand::random::<bool>());
+        let cached_view = (self.config.cache.as_ref())
+            .and_then(|address| nodes[first_index].read_cached_view(address, summary));
         let mut read_view = |index: usize| {
             let view = summary.decode_view(&nodes[index].read_view(summary)?);
             view.ok_or_else(|| {
                 SyncError::from_protocol_violation("the head view does not have its hash")
             })
         };
-        let view = read_view(first_index).or_else(|_| read_view(1 - first_index))?;
+        let view = match cached_view {
+            Some(view) => view,
+            None => read_view(first_index).or_else(|_| read_view(1 - first_index))?,
+        };
         self.fetched_offsets.push(summary.key.cursor.0);
         let (config, thread, hash) = (self.config.clone(), self.thread.clone(), summary.hash);
         let report_mismatch = move || {

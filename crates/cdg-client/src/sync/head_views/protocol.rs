@@ -4,8 +4,10 @@ use cdg_core::{HeadView, HeadViewKey};
 use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
 
+use crate::sync::cached_pages::{PageName, compute_page_names};
+
 /// The most bytes of a view in one response.
-pub const PAGE_BYTES: usize = 1 << 20;
+pub const PAGE_BYTES: usize = cdg_wire::blocks::MAX_BLOCK_BYTES;
 /// A larger view is neither served nor fetched.
 pub const MAX_VIEW_BYTES: usize = 64 << 20;
 
@@ -70,6 +72,9 @@ pub struct ViewSummary {
     pub key: HeadViewKey,
     pub hash: ViewHash,
     pub byte_count: usize,
+    /// How a cache knows the view's pages, which are sealed with `hash`.
+    #[serde(default)]
+    pub page_names: Vec<PageName>,
 }
 
 /// Hashes the result of [`HeadView::encode`].
@@ -78,6 +83,15 @@ pub fn compute_view_hash(bytes: &[u8]) -> ViewHash {
 }
 
 impl ViewSummary {
+    pub fn new(key: HeadViewKey, hash: ViewHash, bytes: &[u8]) -> Self {
+        Self {
+            key,
+            hash,
+            byte_count: bytes.len(),
+            page_names: compute_page_names(&hash, bytes.chunks(PAGE_BYTES)),
+        }
+    }
+
     /// Returns the view in `bytes`, if it is the one that this summary describes.
     pub(super) fn decode_view(&self, bytes: &bytes::Bytes) -> Option<HeadView> {
         let view = (compute_view_hash(bytes) == self.hash).then(|| HeadView::decode(bytes))?;
