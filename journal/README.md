@@ -85,6 +85,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Deciding which hunks to hold](gate.md)
 - [Labelling git's changes by blob ID](git-labels.md)
 - [Recording holds](holds.md)
+- [Discards that git does not label, and what git has saved](discards.md)
 - [What a hold protects, and for how long](hold-scope.md)
 - [Keeping git's changes in their own checkout](owners-and-guests.md)
 - [A paused process must fail no other command](paused-processes.md)

@@ -1,11 +1,7 @@
 # A file that a checkout and its copy removed can return without a conflict
-- Status: open
-- Kind: wrong answers
-- Known issue: If a checkout is copied with an unrecorded edit and removal of a file, and a teammate edits that file concurrently, the file returns without the usual conflict
-- Advice: Run `cdg status` before copying a checkout
-- Expected failure: `reductions::a_removed_file_stays_removed_in_a_copy`
+- Status: fixed
 - Scripts: none
 - Finder: the random workflow test, seed 11151
-- Cause: Read from the code, not confirmed. The teammate's edit revives the file, with both recordings of the edit. The recorder deletes one, which is an ordinary change of the file, and so clears its `edit_remove` conflict.
-- Fix: None yet. The recorder's deletions of duplicates should count as a merge's writes, which clear no conflict.
-- Test: the seed's minimal history, an expected failure
+- Cause: The deletion of a duplicate in another file joins both recordings while the file is absent, so the engine's check never sees them on different sides. When a teammate's edit revives the file, the recorder deletes one. That was an ordinary change after the removal, and so cleared the `edit_remove` conflict.
+- Fix: The deletion of a duplicate resolves no conflict. In a revived file it is written at the version that has all of the file's edits, and not its removal.
+- Test: `reductions::a_file_that_returns_with_a_copys_duplicates_keeps_its_conflict`. The seed's own history is now held, because it removes an uncommitted line.

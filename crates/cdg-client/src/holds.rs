@@ -49,12 +49,14 @@ pub fn format_held_branch(directory: &str, number: u32, target: &str) -> String 
 
 /// Returns the directory ID in `name`, if that is a held branch for `target`.
 pub fn parse_held_branch<'a>(name: &'a str, target: &str) -> Option<&'a str> {
-    let (id, suffix) = name.strip_prefix(HELD_BRANCH_PREFIX)?.split_once('/')?;
+    let (_, suffix) = name.strip_prefix(HELD_BRANCH_PREFIX)?.split_once('/')?;
     let expected = target.chars().take(MAX_TARGET_CHARACTER_COUNT);
-    suffix
-        .chars()
-        .eq(expected)
-        .then_some(id.rsplit_once('-')?.0)
+    parse_hold_directory(name).filter(|_| suffix.chars().eq(expected))
+}
+
+/// Returns the directory ID in the name of `held_branch`.
+pub fn parse_hold_directory(held_branch: &str) -> Option<&str> {
+    Some(get_hold_id(held_branch).rsplit_once('-')?.0)
 }
 
 pub fn format_open_id(held_branch: &str) -> String {

@@ -107,7 +107,3 @@ pub(crate) fn intersect_ranges(first: &Range<usize>, second: &Range<usize>) -> R
     let start = first.start.max(second.start);
     start..first.end.min(second.end).max(start)
 }
-
-pub(crate) fn contains_range(outer: &Range<usize>, inner: &Range<usize>) -> bool {
-    outer.start <= inner.start && inner.end <= outer.end
-}

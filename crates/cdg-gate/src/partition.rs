@@ -33,6 +33,9 @@ pub struct Protection<'a> {
     /// these are the file in git's `HEAD` and index *at the previous scan*. The current ones would
     /// also match a pulled or newly staged change.
     pub baselines: &'a [&'a str],
+    /// Whether the file has kept its inode since the previous scan. Git replaces a file, so it cannot
+    /// have returned this one to a baseline before another write.
+    pub is_written_in_place: bool,
     /// Whether this is the first scan after a new boot ID or mount ID, or after a copy. Any deletion
     /// may then be the result of a lost write.
     pub is_after_restart: bool,
@@ -106,7 +109,13 @@ pub fn partition_hunks(saved: &str, protection: &Protection, proofs: &[Proof]) -
         let mut texts = protection.baselines.to_vec();
         texts.dedup();
         texts.retain(|&text| text != base);
-        let baselines = (texts.into_iter()).map(|text| Baseline::new(text, base, saved, &changes));
+        let replacing_changes = if protection.is_written_in_place {
+            &[]
+        } else {
+            &changes[..]
+        };
+        let baselines =
+            (texts.into_iter()).map(|text| Baseline::new(text, base, saved, replacing_changes));
         let mut baselines = Vec::from_iter(baselines);
         // Git only returns to a baseline, whereas a formatter also makes whitespace changes of its own.
         baselines.retain(|baseline| {

@@ -32,6 +32,7 @@ fn check_stale_save(name: &str, item_count: usize, format_item: fn(usize, &str) 
         earlier_histories: &[],
         held_text: Some(&held_text),
         baselines: &[&held_text],
+        is_written_in_place: false,
         is_after_restart: true,
     };
     let start_time = Instant::now();

@@ -56,6 +56,7 @@ fn check_cases(context: &Context, cases: &[Case]) {
             earlier_histories: &[],
             held_text: context.held_text,
             baselines: context.baselines,
+            is_written_in_place: false,
             is_after_restart: context.is_after_restart,
         };
         let partition = partition_hunks(saved, &protection, context.proofs);
@@ -273,7 +274,9 @@ fn returning_to_a_baseline_is_held() {
             ),
             (base, "a\nx = 2\nb\nc\nown = 2\nmore\n", None),
             (base, "a\nx = 1\nb\nc\nown = 1\n", None),
-            (base, "a\nx = 1\nb\nc\nnew\n", None),
+            (base, "a\nx = 1\nb\nc\nnew\n", held(base)),
+            (base, "a\nb\nc\nown = 1\nmore\n", held(base)),
+            (base, "a\nx = 1\nb\nc\nown(2)\n", None),
             (base, "a\nx = 1\nc\nown = 1\nmore\n", None),
         ],
     );

@@ -345,11 +345,25 @@ impl Worktree {
     /// As [`Self::record_changes`], but waits up to `timeout` for the files that are being written.
     /// Returns those that it has not recorded.
     pub fn record_after_writes(&mut self, timeout: Duration) -> Result<&BTreeSet<String>> {
-        self.record_changes()?;
+        self.record_until_settled(timeout, Timeouts::NONE)
+    }
+
+    /// As [`Self::record_after_writes`], but a change that another follower would make held stays in the
+    /// spool while none is known. Download the thread, and then record again.
+    pub fn record_before_download(&mut self, timeout: Duration) -> Result<&BTreeSet<String>> {
+        self.record_until_settled(timeout, Timeouts::BEFORE_DOWNLOAD)
+    }
+
+    fn record_until_settled(
+        &mut self,
+        timeout: Duration,
+        timeouts: Timeouts,
+    ) -> Result<&BTreeSet<String>> {
+        self.record_with_timeouts(timeouts)?;
         let deadline = Instant::now() + timeout;
         while !self.unsettled_paths.is_empty() && Instant::now() < deadline {
             std::thread::sleep(RESCAN_INTERVAL);
-            self.record_changes()?;
+            self.record_with_timeouts(timeouts)?;
         }
         Ok(&self.unsettled_paths)
     }

@@ -4,7 +4,7 @@
 """
 
 # /// cases
-# default = { duration_s = 3, failure = "got .*no recorded tool call" }
+# default = { duration_s = 3 }
 # ///
 
 from support.case import IS_CONTROL, run_check

@@ -6,7 +6,7 @@ With `unscanned`, no scan runs between the stash and the pop.
 
 # /// cases
 # default = { duration_s = 2 }
-# unscanned = { duration_s = 2, failure = "got 'private" }
+# unscanned = { duration_s = 2 }
 # ///
 
 import sys

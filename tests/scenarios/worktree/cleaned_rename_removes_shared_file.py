@@ -5,8 +5,8 @@ In the twin, `removed`, the guest removes the file without git. Both must be hel
 """
 
 # /// cases
-# default = { duration_s = 2, failure = 'got ..$' }
-# removed = { duration_s = 2, failure = 'got ..$' }
+# default = { duration_s = 2 }
+# removed = { duration_s = 2 }
 # ///
 
 import sys

@@ -1,13 +1,15 @@
 """An owner's unlabelled git command changes no file of a guest that joined after its last sync.
 
 The guest's announcement is on the host before the owner runs git.
+With `recorded`, the owner records the discard before its next download, so the guest must leave.
 --control syncs the owner after the guest has joined.
 """
 
 # /// cases
-# clean = { duration_s = 2, failure = "got None" }
-# apply = { duration_s = 2, failure = "got 'first.n'" }
-# removal = { duration_s = 2, failure = "got 'first.n'" }
+# clean = { duration_s = 2 }
+# apply = { duration_s = 2 }
+# removal = { duration_s = 2 }
+# recorded = { duration_s = 2 }
 # ///
 
 import sys
@@ -26,6 +28,7 @@ CASES = {
     "clean": ("draft.txt", "echo draft > draft.txt", "git clean -qf"),
     "apply": ("notes.txt", "echo second >> notes.txt", "git diff | git apply -R"),
     "removal": ("notes.txt", "rm notes.txt", "git checkout-index -af"),
+    "recorded": ("draft.txt", "echo draft > draft.txt", "git clean -qf; cdg status"),
 }
 
 
@@ -42,7 +45,10 @@ def compute_results():
         sync_directories(owner)
     owner.run_shell(git_command)
     sync_directories(owner, guest)
-    return expected_text, guest.read_file(path)
+    status = guest.read_json("cdg status")
+    outcome = "held" if status["holds"] else "left" if status["branch"] != "main" else "silent"
+    expected_outcome = "left" if sys.argv[1] == "recorded" and not IS_CONTROL else "held"
+    return (expected_text, expected_outcome), (guest.read_file(path), outcome)
 
 
 run_comparison(compute_results)

@@ -7,10 +7,10 @@ the edit.
 """
 
 # /// cases
-# dropped = { duration_s = 2, failure = 'got False$' }
-# redacted = { duration_s = 2, failure = 'got False$' }
-# staged = { duration_s = 2, failure = 'got False$' }
-# staged_stash = { duration_s = 2, failure = 'got False$' }
+# dropped = { duration_s = 2 }
+# redacted = { duration_s = 2 }
+# staged = { duration_s = 2 }
+# staged_stash = { duration_s = 2 }
 # untracked = { duration_s = 2 }
 # ///
 

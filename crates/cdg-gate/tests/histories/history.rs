@@ -151,6 +151,8 @@ impl<'a> History<'a> {
                 earlier_histories: &[],
                 held_text: directory.hold.map(|_| shown_text.as_str()),
                 baselines: &[directory.scanned_commit.as_str()][..usize::from(has_follower)],
+                // The worst case, in which every save replaces the file.
+                is_written_in_place: false,
                 is_after_restart: directory.has_restarted,
             };
             let partition = partition_hunks(&directory.disk, &protection, proofs);

@@ -124,7 +124,7 @@ impl Capture {
         self.database.set_value(GIT_SNAPSHOT_KEY, snapshot)
     }
 
-    fn load_staged_blobs(&self) -> Result<PathBlobs> {
+    pub(super) fn load_staged_blobs(&self) -> Result<PathBlobs> {
         Ok((self.database.get_value(STAGED_BLOBS_KEY)?).unwrap_or_default())
     }
 
@@ -134,7 +134,19 @@ impl Capture {
             return Ok(None);
         }
         let (mut blobs, changes) = (self.load_staged_blobs()?, state.changes.iter());
+        let (mut old_index, mut unreplaced_paths) =
+            (IndexEditor::new(&self.database), BTreeSet::new());
+        for FileChange { path, .. } in changes.clone() {
+            let (directory, name) = split_path(path);
+            let entry = (state.records.get(directory)).and_then(|record| record.files.get(name));
+            if let Some(identity) = entry.and_then(|entry| entry.identity)
+                && old_index.get_entry(path)?.and_then(|old| old.identity) == Some(identity)
+            {
+                unreplaced_paths.insert(path.clone());
+            }
+        }
         Ok(Some(GitBaseline {
+            unreplaced_paths,
             commit: (state.old_git.as_ref().unwrap_or(&state.new_git).head).clone(),
             staged_blobs: (changes.filter_map(|change| blobs.remove_entry(&change.path))).collect(),
             unscanned_commits: state.unscanned_commits.clone(),

@@ -1,4 +1,7 @@
-//! Finds the edits that git has stashed or committed, and that have left the disk before a scan saw them.
+//! Finds the edits that git has saved, and that have left the disk before a scan saw them.
+//!
+//! Invariant: a scan reads every tree that git has saved from the disk since the previous one, and still
+//! has: the new commits, the index, and each new stash with its index, also if it has been dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,10 +11,37 @@ use super::index_editor::IndexEditor;
 use super::spool::SavedCommit;
 use crate::admission::Reason;
 use crate::admission::state::AdmissionState;
+use crate::digest::compute_digest;
 use crate::disk::content::FileChange;
 use crate::disk::index::IndexEntry;
 use crate::error::Result;
-use crate::git::{GitBlob, GitSnapshot, MovementKind, RepositoryChange, TreeEntry};
+use crate::git::{
+    GitBlob, GitSnapshot, MovementKind, RepositoryChange, TreeEntry, compute_object_id,
+};
+
+/// A tree that git has saved from the disk.
+struct SavedTree {
+    commit: SavedCommit,
+    /// The commit that `HEAD` had.
+    parent: Option<String>,
+    /// The files that differ from `parent`.
+    entries: Vec<TreeEntry>,
+}
+
+impl SavedTree {
+    fn from_index(id: String, parent: Option<String>, entries: Vec<TreeEntry>) -> Self {
+        let commit = SavedCommit {
+            id,
+            is_index: true,
+            ..SavedCommit::default()
+        };
+        Self {
+            commit,
+            parent,
+            entries,
+        }
+    }
+}
 
 /// Lists the new commits that have taken files from the disk, and then the new stashes, oldest first.
 /// Each says whether it is a stash.
@@ -24,7 +54,11 @@ fn list_new_commits(change: &RepositoryChange<'_>) -> Result<Vec<(String, bool)>
     let commits = movements
         .flat_map(|movement| movement.new_commits)
         .map(|commit| (commit, false));
-    let stashes = change.new.list_new_stashes(change.old).iter().rev();
+    let stashes = change
+        .new
+        .list_created_stashes(change.old)
+        .into_iter()
+        .rev();
     Ok(Vec::from_iter(
         commits.chain(stashes.map(|stash| (stash.clone(), true))),
     ))
@@ -41,10 +75,10 @@ impl Capture {
         let changes = (self.get_checkout().into_iter())
             .flat_map(|repository| repository.list_repository_changes(snapshots));
         for change in changes {
-            for stash in change.new.list_new_stashes(change.old) {
+            for stash in change.new.list_created_stashes(change.old) {
                 for path in self.list_unknown_files(&change, stash, admission)? {
                     let message = format!(
-                        "{path} is not recorded, because git stashed it before a scan; after `git stash pop`, `cdg add` records it"
+                        "{path} is not recorded, because git stashed it before a scan; when it is on disk, `cdg add` records it"
                     );
                     self.database.add_warning(&message, 1)?;
                     admission.listed_paths.insert(path, Reason::PredatesScan);
@@ -92,36 +126,59 @@ impl Capture {
         git_files: &[FileChange],
     ) -> Result<Vec<(SavedCommit, Vec<FileChange>)>> {
         let mut commits = Vec::new();
-        if let Some((repository, old)) = self.get_checkout().zip(state.old_git.as_ref())
-            && state.has_git_activity()
-        {
-            for change in repository.list_repository_changes([old, &state.new_git]) {
-                for (id, is_stash) in list_new_commits(&change)? {
-                    let commit = SavedCommit {
-                        id,
-                        is_stash,
-                        ..SavedCommit::default()
-                    };
-                    commits.extend(self.read_saved_commit(&change, commit, state, git_files)?);
-                }
+        let Some((repository, old)) =
+            (self.get_checkout().zip(state.old_git.as_ref())).filter(|_| state.has_git_activity())
+        else {
+            return Ok(commits);
+        };
+        for change in repository.list_repository_changes([old, &state.new_git]) {
+            let mut trees = Vec::new();
+            for (id, is_stash) in list_new_commits(&change)? {
+                trees.append(&mut self.list_commit_trees(&change, id, is_stash)?);
+            }
+            // Those of the outermost repository include the submodules'.
+            if let Some(blobs) = &change.new.staged_blobs {
+                let entries = blobs
+                    .iter()
+                    .filter_map(|(path, blob)| Some(blob.as_ref()?.create_entry(path)));
+                let id = compute_digest(&format!("{:?} {blobs:?}", change.new.head));
+                trees.push(SavedTree::from_index(
+                    id,
+                    change.new.head.clone(),
+                    entries.collect(),
+                ));
+            }
+            for tree in trees {
+                commits.extend(self.read_saved_tree(&change, tree, state, git_files)?);
             }
         }
         Ok(commits)
     }
 
-    fn read_saved_commit(
+    /// Returns the tree of the commit or stash `id`, after that of a stash's index.
+    fn list_commit_trees(
         &self,
-        change: &RepositoryChange<'_>,
-        mut commit: SavedCommit,
-        state: &DiskState,
-        git_files: &[FileChange],
-    ) -> Result<Option<(SavedCommit, Vec<FileChange>)>> {
-        let (repository, mut index) = (&change.repository, IndexEditor::new(&self.database));
+        RepositoryChange { repository, .. }: &RepositoryChange<'_>,
+        id: String,
+        is_stash: bool,
+    ) -> Result<Vec<SavedTree>> {
+        let (mut index, mut trees) = (IndexEditor::new(&self.database), Vec::new());
         // The parents of a stash are `HEAD`, the index and the untracked files.
-        let parents = repository.list_parents(&commit.id)?;
-        let mut entries =
-            repository.diff_commits(parents.first().map(String::as_str), &commit.id)?;
-        if let Some(untracked) = parents.get(2).filter(|_| commit.is_stash) {
+        let parents = repository.list_parents(&id)?;
+        let parent = parents.first().cloned();
+        let mut entries = repository.diff_commits(parent.as_deref(), &id)?;
+        if let Some(staged) = parents.get(1).filter(|_| is_stash) {
+            let stashed_files =
+                BTreeSet::from_iter(entries.iter().map(|entry| (&entry.path, &entry.object)));
+            let mut staged_entries = repository.diff_commits(parent.as_deref(), staged)?;
+            staged_entries.retain(|entry| !stashed_files.contains(&(&entry.path, &entry.object)));
+            trees.push(SavedTree::from_index(
+                staged.clone(),
+                parent.clone(),
+                staged_entries,
+            ));
+        }
+        if let Some(untracked) = parents.get(2).filter(|_| is_stash) {
             // Nothing proves that another untracked file is new, and so not private.
             for entry in repository.list_tree(untracked, &[])? {
                 entries.extend(
@@ -131,6 +188,60 @@ impl Capture {
                 );
             }
         }
+        let commit = SavedCommit {
+            id,
+            is_stash,
+            ..SavedCommit::default()
+        };
+        trees.push(SavedTree {
+            commit,
+            parent,
+            entries,
+        });
+        Ok(trees)
+    }
+
+    /// Removes those of the index's `entries` that have no text, or that it had at the previous scan.
+    fn retain_newly_staged(
+        &self,
+        change: &RepositoryChange<'_>,
+        entries: &mut Vec<TreeEntry>,
+    ) -> Result<()> {
+        let (repository, staged_blobs) = (&change.repository, self.load_staged_blobs()?);
+        entries.retain(|entry| {
+            let staged_blob = staged_blobs.get(&repository.add_prefix(&entry.path));
+            entry.mode.is_some()
+                && entry.object != compute_object_id(b"", entry.object.len())
+                && staged_blob != Some(&GitBlob::from_entry(entry))
+        });
+        if !entries.is_empty()
+            && let Some(head) = change
+                .old
+                .head
+                .as_ref()
+                .filter(|_| change.old.head != change.new.head)
+            && repository.resolve_commit(head)?.is_some()
+        {
+            let paths = Vec::from_iter(entries.iter().map(|entry| entry.path.as_str()));
+            let files = repository.list_tree(head, &paths)?.into_iter();
+            let objects = BTreeMap::from_iter(files.map(|entry| (entry.path, entry.object)));
+            entries.retain(|entry| objects.get(&entry.path) != Some(&entry.object));
+        }
+        Ok(())
+    }
+
+    fn read_saved_tree(
+        &self,
+        change: &RepositoryChange<'_>,
+        SavedTree {
+            mut commit,
+            parent,
+            entries,
+        }: SavedTree,
+        state: &DiskState,
+        git_files: &[FileChange],
+    ) -> Result<Option<(SavedCommit, Vec<FileChange>)>> {
+        let (repository, mut index) = (&change.repository, IndexEditor::new(&self.database));
         commit.paths = entries
             .iter()
             .map(|entry| repository.add_prefix(&entry.path))
@@ -147,15 +258,15 @@ impl Capture {
                 touched_entries.push(entry);
             }
         }
+        if commit.is_index && !touched_entries.is_empty() {
+            self.retain_newly_staged(change, &mut touched_entries)?;
+        }
         let files =
             self.read_unscanned_files(change, touched_entries, commit.is_stash, state, git_files)?;
         if files.is_empty() {
             return Ok(None);
         }
-        if let Some(parent) = parents
-            .first()
-            .filter(|parent| Some(*parent) != change.old.head.as_ref())
-        {
+        if let Some(parent) = parent.as_ref().filter(|_| parent != change.old.head) {
             let paths = Vec::from_iter(
                 files
                     .iter()

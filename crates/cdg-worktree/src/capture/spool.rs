@@ -55,11 +55,13 @@ pub enum Observation {
     Hook(Box<HookEvent>),
 }
 
-/// A commit or stash with files that no scan has seen, and that are not on disk.
+/// A commit, stash or state of git's index with files that no scan has seen, and that are not on disk.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct SavedCommit {
     pub id: String,
     pub is_stash: bool,
+    #[serde(default)]
+    pub is_index: bool,
     /// All paths that it changes.
     pub paths: BTreeSet<String>,
     /// Its parent, if that was not `HEAD` at the previous scan.

@@ -47,6 +47,9 @@ pub struct GitBaseline {
     pub commit: Option<String>,
     /// The changed paths at which the index differed from `commit`.
     pub staged_blobs: PathBlobs,
+    /// The changed files that have kept their inode. Git never writes into a file.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unreplaced_paths: BTreeSet<String>,
     /// `None` unless `git commit` has run since the previous scan.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unscanned_commits: Option<UnscannedCommits>,

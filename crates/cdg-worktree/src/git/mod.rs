@@ -16,6 +16,7 @@ mod settings;
 mod snapshot;
 mod submodules;
 mod unmerged_lines;
+mod unreachable;
 
 use std::fs;
 use std::io::Write;

@@ -26,6 +26,9 @@ const INDEX_COMMIT_DELAY: Duration = Duration::from_secs(2);
 /// File timestamps lag the system clock by up to one timer tick.
 const TIMESTAMP_LAG: Duration = Duration::from_millis(20);
 
+/// How many listed stashes a snapshot has, and how many dropped ones it keeps from the previous one.
+const MAX_STASH_COUNT: usize = 20;
+
 /// The name in [`GitSnapshot::branch`] while `HEAD` is detached.
 pub const DETACHED_HEAD: &str = "HEAD";
 
@@ -41,6 +44,9 @@ pub struct GitSnapshot {
     pub branch: Option<String>,
     /// Newest first.
     pub stashes: Vec<String>,
+    /// The latest stashes that git no longer lists, newest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    dropped_stashes: Vec<String>,
     pub(super) reflog_position: Vec<String>,
     /// `AUTO_MERGE`: what the last merge, rebase step, cherry-pick or `git stash apply` wrote,
     /// with its conflict markers.
@@ -113,6 +119,18 @@ impl GitSnapshot {
         let is_new =
             |stash: &&String| previous.branch.is_some() && !previous.stashes.contains(stash);
         &self.stashes[..self.stashes.iter().take_while(is_new).count()]
+    }
+
+    /// As [`Self::list_new_stashes`], followed by those that have also been dropped since `previous`.
+    pub(crate) fn list_created_stashes(&self, previous: &Self) -> Vec<&String> {
+        let dropped_stashes = self.dropped_stashes.iter().filter(|stash| {
+            !previous.stashes.contains(stash) && !previous.dropped_stashes.contains(stash)
+        });
+        Vec::from_iter(
+            self.list_new_stashes(previous)
+                .iter()
+                .chain(dropped_stashes),
+        )
     }
 }
 
@@ -209,12 +227,13 @@ impl Repository {
             Some(_) => self.query(&[
                 "stash",
                 "list",
-                "-n20",
+                &format!("-n{MAX_STASH_COUNT}"),
                 "--no-show-signature",
                 "--format=%H",
             ])?,
             None => None,
         };
+        let stashes = Vec::from_iter(stashes.unwrap_or_default().lines().map(str::to_owned));
         let mut staged_blobs = self.list_staged_blobs(head.as_deref())?;
         staged_blobs.extend(
             submodules
@@ -226,7 +245,8 @@ impl Repository {
             fingerprint,
             time_ms,
             branch: Some(self.get_branch()?),
-            stashes: (stashes.unwrap_or_default().lines().map(str::to_owned)).collect(),
+            dropped_stashes: self.list_dropped_stashes(known, &stashes)?,
+            stashes,
             reflog_position: match head {
                 Some(_) => self.read_reflog_position()?,
                 None => Vec::new(),
@@ -238,6 +258,25 @@ impl Repository {
             submodules: Some(submodules),
             head,
         })
+    }
+
+    /// Lists the stashes that `known` has, or that have followed it, apart from `listed_stashes`.
+    fn list_dropped_stashes(
+        &self,
+        known: &GitSnapshot,
+        listed_stashes: &[String],
+    ) -> Result<Vec<String>> {
+        if known.branch.is_none() {
+            return Ok(Vec::new());
+        }
+        let since = UNIX_EPOCH + Duration::from_millis(known.time_ms).saturating_sub(TIMESTAMP_LAG);
+        let earlier_stashes = known.dropped_stashes.iter().take(MAX_STASH_COUNT);
+        let earlier_stashes = Vec::from_iter(known.stashes.iter().chain(earlier_stashes).cloned());
+        let mut stashes = self.list_created_stashes(since)?;
+        stashes.retain(|stash| !earlier_stashes.contains(stash));
+        stashes.extend(earlier_stashes);
+        stashes.retain(|stash| !listed_stashes.contains(stash));
+        Ok(stashes)
     }
 
     /// Returns the ID of each of `revisions` that exists.

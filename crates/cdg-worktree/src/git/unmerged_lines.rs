@@ -4,7 +4,7 @@
 //! directory. If the result has no label, it cannot be told from typing the same lines.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::time::UNIX_EPOCH;
 
 use cdg_delta::FileMode;
 use cdg_diff::{diff_text_lines, hash_line, is_word_character};
@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use super::baseline::UnscannedCommits;
 use super::history::{MAX_RECENT_COMMITS_OPTION, is_null_object};
 use super::{Repository, TreeEntry};
-use crate::error::{IoContext, Result};
+use crate::error::Result;
 
 /// The hashes of the lines with a word that changes have removed from a file, and added to it.
 #[derive(Default)]
@@ -69,7 +69,7 @@ impl UnmergedLines {
 
 impl Repository {
     pub fn read_unmerged_lines(&self, unscanned: &UnscannedCommits) -> Result<UnmergedLines> {
-        let mut revisions = self.list_loose_commits()?;
+        let mut revisions = self.list_loose_commits(UNIX_EPOCH)?;
         revisions.extend(
             unscanned
                 .commits
@@ -113,32 +113,5 @@ impl Repository {
             }
         }
         Ok(lines)
-    }
-
-    /// Lists the commits that are in no pack, one on each line. They include those of a deleted branch.
-    fn list_loose_commits(&self) -> Result<String> {
-        let (directory, mut objects) = (self.get_common_directory().join("objects"), String::new());
-        for prefix in (0..=u8::MAX).map(|byte| format!("{byte:02x}")) {
-            let path = directory.join(&prefix);
-            let entries = match fs::read_dir(&path) {
-                Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
-                result => result.add_context("list", &path)?,
-            };
-            for entry in entries {
-                let name = entry.add_context("list", &path)?.file_name();
-                objects += &format!("{prefix}{}\n", name.display());
-            }
-        }
-        let arguments = [
-            "cat-file",
-            "--batch-check=%(objecttype) %(objectname)",
-            "--buffer",
-        ];
-        let output = self.run(&arguments, objects.as_bytes())?;
-        let output = String::from_utf8_lossy(&output);
-        let lines = output.split_inclusive('\n');
-        Ok(lines
-            .filter_map(|line| line.strip_prefix("commit "))
-            .collect())
     }
 }

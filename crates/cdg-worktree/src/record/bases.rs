@@ -195,10 +195,17 @@ impl Recorder<'_> {
         if self.find_foreign_git_change(&head)?.is_none() {
             return Ok(deltas);
         }
+        let discards = self.list_foreign_discards(&head, &self.state.base.clone())?;
+        let discards = (discards.into_iter())
+            .map(|discard| (discard.first_delta, discard.parents, discard.last_delta));
         let document = self.replica.get_document();
-        for change in document.list_unmerged_git_changes(&head, &self.state.base)? {
+        let git_changes =
+            (document.list_unmerged_git_changes(&head, &self.state.base)?).into_iter();
+        let git_changes =
+            git_changes.map(|change| (change.delta, change.delta.into(), change.last_delta));
+        for (first_delta, old_version, last_delta) in git_changes.chain(discards) {
             let (mut has_old_file, mut has_new_file) = (false, false);
-            for path in list_changed_paths(document, &[change.delta], &[change.last_delta])? {
+            for path in list_changed_paths(document, &old_version, &[last_delta])? {
                 let saved = match find_change(changes, &path) {
                     Some(change) => change.content.clone(),
                     None => read_content(document, &self.state.get_shown_version(&path), &path)?,
@@ -207,11 +214,11 @@ impl Recorder<'_> {
                     Ok::<_, Error>(read_content(document, version, &path)? == saved)
                 };
                 // A later change may undo this one, as `git stash pop` does.
-                let is_new = is_saved(&[change.last_delta])? || is_saved(&head)?;
+                let is_new = is_saved(&[last_delta])? || is_saved(&head)?;
                 has_new_file |= is_new;
-                has_old_file |= !is_new && is_saved(&[change.delta])?;
+                has_old_file |= !is_new && is_saved(&old_version)?;
             }
-            deltas.extend((has_old_file || !has_new_file).then_some(change.delta));
+            deltas.extend((has_old_file || !has_new_file).then_some(first_delta));
         }
         Ok(deltas)
     }

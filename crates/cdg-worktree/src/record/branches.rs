@@ -4,6 +4,7 @@
 //! created a branch, its owner, records git's changes in it. A guest moves to a branch of its own
 //! before it records such a change, and before the owner's would reach its disk.
 
+mod discards;
 mod git_changes;
 mod targets;
 
@@ -90,7 +91,7 @@ impl fmt::Display for Departure {
         let cause = match (self.is_cloned, self.is_local) {
             (true, _) => "a clone of this machine or its disk also writes as this directory",
             (_, true) => "git changed files here",
-            (_, false) => "git changed files in its owner's checkout",
+            (_, false) => "git changed or may have changed files in its owner's checkout",
         };
         write!(
             formatter,

@@ -34,6 +34,8 @@ pub(super) struct DiskChanges<'a> {
     pub old_blobs: BTreeMap<String, BlobId>,
     pub moves: ProvenMoves,
     pub facts: ScanFacts<'a>,
+    /// Whether the recording stops before a possible discard.
+    pub defers_discards: bool,
 }
 
 impl<'a> DiskChanges<'a> {
@@ -43,6 +45,7 @@ impl<'a> DiskChanges<'a> {
             old_blobs: BTreeMap::new(),
             moves: ProvenMoves::new(),
             facts: ScanFacts::default(),
+            defers_discards: false,
         }
     }
 }
@@ -75,12 +78,13 @@ pub(super) enum BaseKind {
 }
 
 impl Recorder<'_> {
+    /// Returns `false` if it has stopped for [`DiskChanges::defers_discards`].
     pub(super) fn record_changes(
         &mut self,
         changes: Vec<FileChange>,
         origin: &Origin<'_>,
         time_ms: u64,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         self.adopt_accepted_holds()?;
         // Before the grouping, because the two halves of a move can have different bases.
         let is_git = matches!(origin, Origin::Git(..));
@@ -103,9 +107,11 @@ impl Recorder<'_> {
                 Some(base) => (BaseKind::Paths, self.restrict_to_branch(base)?),
                 None => (BaseKind::Directory, self.state.base.clone()),
             };
-            self.record_group(kind, base, &changes, origin, time_ms)?;
+            if !self.record_group(kind, base, &changes, origin, time_ms)? {
+                return Ok(false);
+            }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Lists how `changes` differ from `shown`, with their causes, and without redacted text.
@@ -156,7 +162,7 @@ impl Recorder<'_> {
         Ok(updates)
     }
 
-    /// Records changes to files that all have `base`.
+    /// As [`Self::record_changes`], for files that all have `base`.
     pub(super) fn record_group(
         &mut self,
         kind: BaseKind,
@@ -164,7 +170,7 @@ impl Recorder<'_> {
         changes: &[FileChange],
         origin: &Origin<'_>,
         time_ms: u64,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let is_on_disk = !matches!(kind, BaseKind::Displaced(_));
         let earlier_holds = match is_on_disk {
             true => self.select_holds(changes),
@@ -173,7 +179,7 @@ impl Recorder<'_> {
         let shown = add_tips(&base, &earlier_holds);
         let updates = self.plan_group(kind, &shown, changes, origin, time_ms)?;
         if updates.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         if !earlier_holds.is_empty() {
             // The save may cut text that only a hold has.
@@ -194,6 +200,9 @@ impl Recorder<'_> {
             Origin::Disk(disk) => Some(&disk.facts),
         };
         let mut split = self.split_candidates(&base, candidates, facts)?;
+        if split.has_discard && matches!(origin, Origin::Disk(disk) if disk.defers_discards) {
+            return Ok(false);
+        }
         let mut version = base;
         let mut git_cause = None;
         let held = Vec::from_iter(split.holds.iter().map(|hold| &hold.updates[..]));
@@ -209,8 +218,14 @@ impl Recorder<'_> {
             !held_paths.contains(path)
         })?;
         if !split.published.is_empty() {
-            (version, git_cause) =
-                self.publish_updates(kind, &group, changes, split.published, origin)?;
+            let (updates, is_discard) = (split.published, split.has_discard);
+            let publish = |recorder: &mut Self| {
+                recorder.publish_updates(kind, &group, changes, updates, origin, is_discard)
+            };
+            (version, git_cause) = match is_discard {
+                true => self.write_discard(publish)?,
+                false => publish(self)?,
+            };
         }
         if let Origin::Git(record, _) = origin {
             let cause = git_cause.unwrap_or_else(|| create_git_cause(record));
@@ -224,7 +239,7 @@ impl Recorder<'_> {
             let version = self.join_versions(&tips);
             self.update_state(|state| drop(state.displaced_bases.insert(id, version)))?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Writes `updates` to the branch. Returns the new base, and the cause of git's changes.
@@ -235,6 +250,7 @@ impl Recorder<'_> {
         changes: &[FileChange],
         mut updates: Vec<FileUpdate>,
         origin: &Origin<'_>,
+        is_discard: bool,
     ) -> Result<(Frontier, Option<Cause>)> {
         let paths = updates.iter().flat_map(FileUpdate::list_paths);
         let paths = paths.chain(changes.iter().map(|change| &*change.path));
@@ -258,9 +274,11 @@ impl Recorder<'_> {
                 let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
                 recorded.add_recorded_writes(transaction, &origins, batch)?;
                 let version = transaction.get_version();
-                match origin {
-                    Origin::Git(..) => state.branches.note_git_change(version),
-                    Origin::Disk(..) => state.branches.note_edit(),
+                if let Origin::Disk(..) = origin {
+                    state.branches.note_edit();
+                }
+                if is_discard || matches!(origin, Origin::Git(..)) {
+                    state.branches.note_git_change(version);
                 }
                 match kind {
                     BaseKind::Displaced(id) => {

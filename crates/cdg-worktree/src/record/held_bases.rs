@@ -55,6 +55,6 @@ impl Recorder<'_> {
         let time_ms = get_time_ms();
         let attribution = self.create_attribution(time_ms);
         let origin = Origin::Disk(&DiskChanges::new(&attribution));
-        self.record_changes(bases, &origin, time_ms)
+        self.record_changes(bases, &origin, time_ms).map(drop)
     }
 }

@@ -192,10 +192,8 @@ impl Recorder<'_> {
             self.state.is_source_name_shared = true;
             self.state.directory_id = Some(generate_id());
             self.state.start_version = Frontier::default();
-            // The holds belong to the original. Their changes are found again, possibly in a spool
-            // entry that predates the copy, and must be held again.
-            let holds = std::mem::take(&mut self.state.holds);
-            (self.state.inherited_hold_paths).extend(holds.into_iter().flat_map(|hold| hold.paths));
+            // No file shows these. The others are written again below.
+            (self.state.holds).retain(|hold| !hold.is_hidden && !hold.paths.is_empty());
         }
         if has_clone && !self.state.branches.is_deferred() {
             self.leave_branch(&Frontier::default(), DepartureCause::Clone)?;
@@ -216,6 +214,7 @@ impl Recorder<'_> {
         self.update_state(|state| state.unverified_paths = paths)?;
         self.rebuild_index()?;
         self.tag_actors()?;
+        self.rewrite_foreign_holds()?;
         self.save_checkpoint(true)
     }
 
@@ -351,15 +350,12 @@ impl Recorder<'_> {
 
     /// Call this after a complete scan. Once that is recorded, a copy's changes are ordinary edits.
     pub fn finish_copy(&mut self) -> Result<()> {
-        if (self.state.copied_version.is_some()
-            || self.state.copy_time_ms.is_some()
-            || !self.state.inherited_hold_paths.is_empty())
+        if (self.state.copied_version.is_some() || self.state.copy_time_ms.is_some())
             && self.capture.get_database().list_spooled_paths()?.is_empty()
         {
             self.update_state(|state| {
                 (state.copied_version, state.copy_time_ms) = (None, None);
                 state.is_base_lost = false;
-                state.inherited_hold_paths.clear();
             })?;
         }
         Ok(())

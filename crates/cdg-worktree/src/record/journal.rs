@@ -153,6 +153,7 @@ impl Recorder<'_> {
             &origin,
             get_time_ms(),
         )
+        .map(drop)
     }
 
     /// Ends the retention of each displaced file that differs from its version, and so may hold redacted text.

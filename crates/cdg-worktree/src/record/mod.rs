@@ -76,12 +76,23 @@ use state::RecorderState;
 pub struct Timeouts {
     /// For the closing hook of an edit call that names a changed file.
     open_call_ms: u64,
+    /// Whether a possible discard waits for the download that the caller is about to make. That may show
+    /// a follower, which a hold keeps on the branch, whereas a published discard would make it leave.
+    waits_for_download: bool,
 }
 
 impl Timeouts {
-    pub const NONE: Self = Self { open_call_ms: 0 };
+    pub const NONE: Self = Self {
+        open_call_ms: 0,
+        waits_for_download: false,
+    };
     pub const SETTLED: Self = Self {
         open_call_ms: 5_000,
+        ..Self::NONE
+    };
+    pub const BEFORE_DOWNLOAD: Self = Self {
+        waits_for_download: true,
+        ..Self::NONE
     };
 }
 
@@ -163,7 +174,7 @@ impl<'a> Recorder<'a> {
         if recorded_count == entries.len() {
             self.settle_sessions()?;
         }
-        self.move_holds_to_branch()?;
+        self.rewrite_foreign_holds()?;
         let last = entries[..recorded_count].last();
         if last.is_some() {
             self.replica.get_store().flush()?;
@@ -255,8 +266,11 @@ impl<'a> Recorder<'a> {
                     old_blobs,
                     moves: moves.clone(),
                     facts,
+                    defers_discards: timeouts.waits_for_download,
                 };
-                self.record_changes(changes, &Origin::Disk(&disk), entry.time_ms)?;
+                if !self.record_changes(changes, &Origin::Disk(&disk), entry.time_ms)? {
+                    return Ok(false);
+                }
                 self.state
                     .emptied_paths
                     .retain(|path| !refilled_paths.contains(path));

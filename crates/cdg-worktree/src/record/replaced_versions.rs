@@ -27,6 +27,31 @@ pub(super) struct ReplacedFile {
     pub line_indexes: Vec<usize>,
 }
 
+/// Lists the last versions in which a disk can have shown the file that `vacating_delta` took from `path`:
+/// the parents of that delta, and those together with the edits of `base` that are concurrent with it.
+fn list_versions_at_path(
+    document: &mut Document,
+    base: &Frontier,
+    path: &str,
+    vacating_delta: DeltaId,
+) -> Result<Vec<Frontier>> {
+    let parents = document.get_run_structure(vacating_delta)?.parents;
+    let Some(entry) = document.find_file(&parents, path)? else {
+        return Ok(Vec::new());
+    };
+    let runs = document
+        .list_file_writes(base, entry.file)?
+        .splices
+        .into_iter();
+    let graph = document.get_graph();
+    let edits = (runs.map(|(actor, sequences)| DeltaId::new(actor, sequences.end - 1)))
+        .filter(|&edit| !graph.is_ancestor(vacating_delta, edit));
+    let latest = graph.reduce_frontier(&Vec::from_iter(edits.chain(parents.iter().copied())));
+    let mut versions = vec![latest, parents];
+    versions.dedup();
+    Ok(versions)
+}
+
 /// Lists the files from before the deletions, renames and removals in `base` that `held` undo.
 pub(super) fn list_replaced_files(
     document: &mut Document,
@@ -60,8 +85,9 @@ pub(super) fn list_replaced_files(
             }
         }
         if let Some(&delta) = vacating_deltas.get(path.as_str()) {
-            let version = document.get_run_structure(delta)?.parents;
-            sources.push((document.find_file(&version, path)?, version));
+            for version in list_versions_at_path(document, base, path, delta)? {
+                sources.push((document.find_file(&version, path)?, version));
+            }
         }
         for (entry, version) in sources {
             let Some(entry) = entry.filter(|entry| entry.blob.is_none() && !lines.is_empty())

@@ -1,6 +1,4 @@
-//! Records the edits that only a stash or a commit has on a branch of their own, which no disk follows.
-
-use std::collections::BTreeSet;
+//! Records the edits that only a stash, a commit or git's index has on a branch of their own, which no disk follows.
 
 use cdg_delta::GitRecord;
 use cdg_graph::Frontier;
@@ -13,8 +11,8 @@ use crate::disk::content::FileChange;
 use crate::error::Result;
 use crate::renames::ProvenMoves;
 
-/// For a commit and for a stash. The start of its ID follows.
-const BRANCH_PREFIXES: [&str; 2] = ["commit/", "stash/"];
+/// For a commit, a stash and an index. The start of its ID follows.
+const BRANCH_PREFIXES: [&str; 3] = ["commit/", "stash/", "index/"];
 
 pub fn is_saved_commit_branch(name: &str) -> bool {
     // The branch of a git branch with such a prefix has a `-` before its suffix.
@@ -33,25 +31,24 @@ impl Recorder<'_> {
     ) -> Result<()> {
         let name = format!(
             "{}{:.10}",
-            BRANCH_PREFIXES[usize::from(commit.is_stash)],
+            BRANCH_PREFIXES[usize::from(commit.is_stash) + 2 * usize::from(commit.is_index)],
             commit.id
         );
         if self.replica.get_document().get_head(&name).is_err() {
             self.complete_base()?;
             let (base, database) = (self.state.base.clone(), self.capture.get_database());
             let changes = database.read_changes(entry.sequence)?;
-            let paths = changes
-                .iter()
-                .map(|change| &change.path)
-                .chain(&commit.paths);
-            if let Some(path) = self.find_redacted_path(&base, paths.collect())? {
+            let (masked_changes, omitted_paths) =
+                self.mask_saved_files(&base, &changes, &commit.paths)?;
+            for path in omitted_paths {
                 let message = format!(
-                    "{name} is not recorded until git writes its files, because {path} may hold redacted text"
+                    "{path} in {name} is not recorded until git writes it, because it may hold redacted text"
                 );
                 database.add_warning(&message, 1)?;
-            } else {
-                let (parent_updates, mut updates) =
-                    self.plan_saved_updates(&base, commit, &changes)?;
+            }
+            let (parent_updates, mut updates) =
+                self.plan_saved_updates(&base, commit, masked_changes)?;
+            if !updates.is_empty() {
                 self.prepare_attribution(entry, false, later)?
                     .assign_causes(&mut updates);
                 let document = self.replica.get_document();
@@ -77,26 +74,13 @@ impl Recorder<'_> {
         self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
     }
 
-    /// Returns one of `paths` that has a redaction. Only a file on disk can be quarantined.
-    fn find_redacted_path(
-        &mut self,
-        base: &Frontier,
-        paths: BTreeSet<&String>,
-    ) -> Result<Option<String>> {
-        let redacted_paths = self.replica.get_document().list_redacted_paths(base)?;
-        let redacted_paths = redacted_paths.iter().map(ToString::to_string);
-        Ok((redacted_paths.chain(self.state.quarantine.list_paths()))
-            .find(|path| paths.contains(path)))
-    }
-
     /// Returns git's changes from `base` to the parent of `commit`, and the edits from there to `changes`.
     fn plan_saved_updates(
         &mut self,
         base: &Frontier,
         commit: &SavedCommit,
-        changes: &[FileChange],
+        changes: Vec<FileChange>,
     ) -> Result<(Vec<FileUpdate>, Vec<FileUpdate>)> {
-        let changes = self.mask_saved_files(base, changes)?;
         let (Some(parent), Some(repository)) = (
             &commit.unscanned_parent,
             self.capture.get_layout().open_repository(),
@@ -124,7 +108,7 @@ impl Recorder<'_> {
                 content,
             });
         }
-        let parent_files = self.mask_saved_files(base, &parent_files)?;
+        let (parent_files, _) = self.mask_saved_files(base, &parent_files, &commit.paths)?;
         let (document, mut parent_updates, mut updates) =
             (self.replica.get_document(), Vec::new(), Vec::new());
         for FileChange { path, content } in changes {

@@ -54,9 +54,6 @@ pub struct RecorderState {
     pub is_base_lost: bool,
     /// When the copy was made. Its original may still record the changes that were pending then.
     pub copy_time_ms: Option<u64>,
-    /// The paths at which a copy's original had holds, until all files of the copy are scanned.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub inherited_hold_paths: BTreeSet<String>,
     /// The files that a restart has left empty, until a checkout has written them or they have changed.
     pub emptied_paths: BTreeSet<String>,
     /// The version of each displaced file that has a recorded edit, by the ID of its swap.

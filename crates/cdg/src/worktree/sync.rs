@@ -215,11 +215,11 @@ pub fn run_sync(arguments: &SyncArguments) -> Result<()> {
         // The second sync reports a failure, after the changes are saved.
         worktree.sync_thread(sync_store).ok();
     }
-    let unsettled_paths = match worktree.record_after_writes(WRITE_TIMEOUT) {
+    let unsettled_paths = match worktree.record_before_download(WRITE_TIMEOUT) {
         // Damage has removed the base of an edited file.
         Err(error) if error.is_missing_blob() => {
             worktree.sync_thread(sync_store).context(error)?;
-            worktree.record_after_writes(WRITE_TIMEOUT)?
+            worktree.record_before_download(WRITE_TIMEOUT)?
         }
         result => result?,
     };

@@ -63,6 +63,7 @@ fn a_pending_edit_of_a_copied_checkout_is_not_repeated_after_its_first_copy_chan
         COPY_CASES.iter().enumerate()
     {
         let [original, guest] = create_pair(&origin, &index.to_string());
+        original.run_cdg("sync");
         original.run_shell(&format!("{pending}; cp -a . ../copy-{index}"));
         let copy = original.get_sibling(&format!("copy-{index}"));
         // Accepting the copy's hold makes both directories publish the pending edit.

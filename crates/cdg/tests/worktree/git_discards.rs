@@ -241,10 +241,24 @@ fn a_deletion_beside_a_git_command_that_does_not_write_its_file_is_not_labelled(
 #[test]
 fn a_committed_replacement_of_an_own_line_reaches_the_owner() {
     let cases = [
-        "sed -i s/guest/final/ list.txt; sleep 0.05; git commit -qam work",
-        "git add .; sed -i s/guest/final/ list.txt; git commit -qam work",
+        "sed -i 's/guest/& final/' list.txt; sleep 0.05; git commit -qam work",
+        "git add .; sed -i 's/guest/& final/' list.txt; git commit -qam work",
+        "text=$(sed s/guest/final/ list.txt); echo \"$text\" > list.txt; git commit -qam work",
     ];
     check_commands(BOTH_EDIT, &cases.map(|command| (command, Shared)));
+}
+
+/// The twins: git discards a block before it is written again, or an edit replaces the file and all of the block.
+#[test]
+fn a_replaced_file_that_keeps_nothing_of_an_uncommitted_block_is_held() {
+    let cases = [
+        "sed -i s/guest/final/ list.txt",
+        "sed -i s/guest/final/ list.txt; git commit -qam work",
+        "printf 'n\\ny\\n' | git restore -p list.txt; echo final >> list.txt",
+        "git clean -qf draft.txt; echo other > draft.txt",
+        "rm draft.txt; echo other > draft.txt",
+    ];
+    check_commands(BOTH_EDIT, &cases.map(|command| (command, Hold(""))));
 }
 
 #[test]

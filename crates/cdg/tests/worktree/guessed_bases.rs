@@ -40,6 +40,7 @@ fn a_copy_whose_files_are_older_than_its_state_undoes_nothing() {
     guest.run_shell("mkdir ../copy; cp -a * ../copy");
     owner.replace_text("tax.py", "8", "9");
     owner.run_shell("echo created > created; mv old_name new_name; rm removed");
+    owner.run_steps("cdg sync; cdg resolve removed");
     guest.run_shell("echo second >> own");
     sync_checkouts([&owner, &guest, &owner]);
     let expected = owner.run_shell("grep '' *");

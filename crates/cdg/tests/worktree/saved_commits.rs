@@ -61,7 +61,12 @@ fn the_branch_of_a_stash_has_no_private_file() {
 
 #[test]
 fn a_file_that_is_stashed_before_a_scan_is_recorded_only_when_it_is_named() {
-    for restore in ["cdg status; git stash pop -q", "git stash apply -q"] {
+    for restore in [
+        "cdg status; git stash pop -q",
+        "git stash apply -q",
+        "git stash pop -q",
+        "git stash pop -q; git gc -q",
+    ] {
         let checkout = Checkout::create_repository();
         checkout.write_file("older.txt", PLAINTEXT);
         checkout.init_thread();
@@ -134,7 +139,7 @@ fn a_stash_after_a_checkout_leaves_the_checked_out_lines_to_git() {
 }
 
 #[test]
-fn only_a_redaction_of_its_own_files_keeps_a_stash_out_of_the_thread() {
+fn a_stash_omits_only_the_files_that_may_keep_redacted_text() {
     let checkout = Checkout::create_repository();
     checkout.write_file("config", format!("key = {PLAINTEXT}\n"));
     checkout.commit_all();
@@ -142,15 +147,54 @@ fn only_a_redaction_of_its_own_files_keeps_a_stash_out_of_the_thread() {
     checkout.run_steps(&format!(
         "cdg redact --text {PLAINTEXT} --thread-only; cdg status"
     ));
+    let read_stashed_file =
+        |path: &str| checkout.run_cdg(&format!("show {}:{path}", get_stash_branch(&checkout)));
+    let redacted_text = checkout.read_file("config");
     checkout.run_shell("echo edit >> tax.py; git stash push -q tax.py");
-    let text = checkout.run_cdg(&format!("show {}:tax.py", get_stash_branch(&checkout)));
-    assert_eq!(text, format!("{TAX_SOURCE}edit\n"));
+    assert_eq!(read_stashed_file("tax.py"), format!("{TAX_SOURCE}edit\n"));
 
     checkout.run_shell("git checkout -q config; echo edit >> config; git stash -q");
+    assert_eq!(
+        read_stashed_file("config"),
+        format!("{redacted_text}edit\n")
+    );
+
+    let fragment = &PLAINTEXT[..8];
+    checkout.run_shell(&format!(
+        "echo 'key = {fragment}-new' > config; echo later >> tax.py
+         echo {PLAINTEXT} > copy.txt; git add copy.txt; git stash -q"
+    ));
     assert!(
         checkout
             .run_cdg("status")
-            .contains("config may hold redacted text")
+            .contains("may hold redacted text")
     );
+    assert_eq!(read_stashed_file("tax.py"), format!("{TAX_SOURCE}later\n"));
+    assert!(!read_stashed_file("config").contains(fragment));
+    assert!(!read_stashed_file("copy.txt").contains(fragment));
     assert_not_stored(&checkout);
+}
+
+#[test]
+fn the_index_has_a_branch_only_if_no_scan_has_seen_its_text() {
+    for (script, branch_count) in [
+        ("echo edit >> tax.py; git add .", 0),
+        (
+            "echo edit >> tax.py; git add .; cdg status; echo later >> tax.py; git status",
+            0,
+        ),
+        (
+            "echo edit >> tax.py; cdg status; git add .; echo later >> tax.py",
+            0,
+        ),
+        ("echo new > new.txt; git add -N .", 0),
+        ("echo edit >> tax.py; git add .; echo later >> tax.py", 1),
+        ("echo new > new.txt; git add .; rm new.txt", 1),
+    ] {
+        let checkout = Checkout::create_thread();
+        checkout.run_steps(&format!("{script}; cdg status"));
+        let mut branches = checkout.open_replica().get_document().list_branches();
+        branches.retain(|name| name.starts_with("index/"));
+        assert_eq!(branches.len(), branch_count, "{script}");
+    }
 }

@@ -63,7 +63,7 @@ impl Recorder<'_> {
         self.create_deferred_branch()
     }
 
-    /// If another directory's git has changed this branch, returns the version before that.
+    /// If another directory's git may have changed this branch, returns the version before that.
     pub(in crate::record) fn find_foreign_git_change(
         &mut self,
         head: &Frontier,
@@ -76,6 +76,7 @@ impl Recorder<'_> {
             self.replica.get_branch().to_owned(),
             self.capture.get_checkout().is_some(),
         );
+        let first_discard = self.list_foreign_discards(head, &known)?.into_iter().next();
         let document = self.replica.get_document();
         let own_commit = find_first_import(document, &known)?.map(|(_, commit)| commit);
         // Two directories that were offline have started this thread, or this branch, at once.
@@ -98,12 +99,17 @@ impl Recorder<'_> {
             match header.operation {
                 _ if *header.branch != *branch => {}
                 Operation::Git { .. } => {
+                    if let Some(discard) = &first_discard
+                        && document.get_graph().is_ancestor(discard.first_delta, delta)
+                    {
+                        break;
+                    }
                     return Ok(Some(document.get_run_structure(header.cause)?.parents));
                 }
                 Operation::Import { .. } | Operation::Fork => return Ok(Some(Frontier::default())),
                 _ => {}
             }
         }
-        Ok(None)
+        Ok(first_discard.map(|discard| discard.parents))
     }
 }

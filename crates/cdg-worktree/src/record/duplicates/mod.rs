@@ -19,9 +19,11 @@ mod merged_file;
 mod moves;
 mod source_keys;
 
+use std::sync::Arc;
+
 use cdg_client::{Document, Replica};
-use cdg_core::Unit;
-use cdg_delta::Certainty;
+use cdg_core::{ConflictKind, Unit};
+use cdg_delta::{Certainty, FileId};
 use cdg_graph::{DeltaId, Frontier};
 
 use crate::error::{Error, Result};
@@ -100,6 +102,28 @@ pub fn remove_duplicates(
     skip_without_transcript(write_deletions(replica, sides, merged))
 }
 
+/// If an edit has revived `file`, which is at `path` in `merged`, returns a version with the same text
+/// that lacks the removal, and the path there. An edit after the removal would resolve that conflict.
+fn find_version_before_removal(
+    document: &mut Document,
+    merged: &Frontier,
+    path: &str,
+    file: FileId,
+) -> Result<Option<(Frontier, Arc<str>)>> {
+    let conflicts = document.list_conflicts(merged, Some(path), None, Unit::Scalar)?;
+    if (conflicts.iter()).all(|conflict| conflict.kind != ConflictKind::EditRemove) {
+        return Ok(None);
+    }
+    let splices = document.list_file_writes(merged, file)?.splices.into_iter();
+    let tips =
+        Vec::from_iter(splices.map(|(actor, sequences)| DeltaId::new(actor, sequences.end - 1)));
+    let version = document.get_graph().reduce_frontier(&tips);
+    let entry = document.find_entry(&version, file)?;
+    Ok(entry
+        .filter(|entry| entry.blob.is_none())
+        .map(|entry| (version, entry.path)))
+}
+
 fn write_deletions(
     replica: &mut Replica,
     sides: [&[DeltaId]; 2],
@@ -120,10 +144,14 @@ fn write_deletions(
         let splices = deletions.iter().rev();
         let splices =
             Vec::from_iter(splices.map(|range| (range.start, range.end - range.start, "")));
-        (_, *merged) = replica.write_at(Some(merged), |transaction| {
+        let (version, path) = find_version_before_removal(document, merged, &path, file.id)?
+            .unwrap_or((merged.clone(), path));
+        let (_, tip) = replica.write_at(Some(&version), |transaction| {
             transaction.set_attributed_cause(Some(cause), Certainty::Inferred, &[])?;
             transaction.edit_file(&path, &splices, Unit::Scalar)
         })?;
+        *merged =
+            (replica.get_document().get_graph()).reduce_frontier(&[&merged[..], &tip].concat());
     }
     let tips = files::remove_duplicates(replica, sides, merged, &mut keys)?;
     *merged = reconcile_changes(replica, merged, &tips)?;

@@ -25,7 +25,7 @@ use crate::record::{
 };
 use cdg_client::holds::{
     close_hold, format_held_branch, format_open_id, is_closed, list_changed_paths,
-    parse_held_branch,
+    parse_held_branch, parse_hold_directory,
 };
 
 /// The number of the held branch that has no changes, and only announces its directory.
@@ -184,11 +184,13 @@ impl Recorder<'_> {
         Ok(false)
     }
 
-    /// Closes `holds` with a message that has `text`, and forgets them. The caller saves the state.
+    /// Forgets `holds`, and closes this directory's own with a message that has `text`. The caller saves the state.
     pub(in crate::record) fn end_holds(&mut self, holds: &[ShownHold], text: &str) -> Result<()> {
         let branches = BTreeSet::from_iter(holds.iter().map(|hold| &hold.branch));
-        for branch in &branches {
-            close_hold(self.replica, branch, text)?;
+        for hold in holds {
+            if self.is_own_hold(hold) {
+                close_hold(self.replica, &hold.branch, text)?;
+            }
         }
         (self.state.holds).retain(|hold| !branches.contains(&hold.branch));
         Ok(())
@@ -326,23 +328,40 @@ impl Recorder<'_> {
         Ok(next)
     }
 
-    /// Holds the changes on disk again for the current branch, if git has led the directory there.
-    pub(in crate::record) fn move_holds_to_branch(&mut self) -> Result<()> {
+    /// Returns whether this directory has opened `hold`. A copy also shows those of its original.
+    fn is_own_hold(&self, hold: &ShownHold) -> bool {
+        parse_hold_directory(&hold.branch) == Some(self.get_directory_id())
+    }
+
+    /// Writes each hold that the disk shows again, with its causes, unless it is this directory's for
+    /// the current branch. Git may have led the directory to that branch, or the directory may be a copy.
+    pub(in crate::record) fn rewrite_foreign_holds(&mut self) -> Result<()> {
         let branch = self.replica.get_branch().to_owned();
+        if !self.state.holds.iter().all(|hold| self.is_own_hold(hold)) {
+            self.adopt_accepted_holds()?;
+        }
         let mut holds = self.state.holds.clone();
-        holds.retain(|hold| !hold.is_hidden && parse_held_branch(&hold.branch, &branch).is_none());
+        holds.retain(|hold| {
+            !hold.is_hidden
+                && parse_held_branch(&hold.branch, &branch) != Some(self.get_directory_id())
+        });
         for hold in holds {
             let Some(path) = hold.paths.first() else {
                 continue;
             };
-            if is_closed(self.replica.get_document(), &hold.branch)? {
+            // The original closes a hold when its own disk changes.
+            let is_own = self.is_own_hold(&hold);
+            if is_own && is_closed(self.replica.get_document(), &hold.branch)? {
                 continue;
             }
             let base = self.restrict_to_branch(self.state.get_base(path).clone())?;
             let shown = add_tips(&base, std::slice::from_ref(&hold));
             let candidates =
                 list_candidates(self.replica.get_document(), [&base, &shown], Vec::new())?;
-            let reason = Reason::Gate(HoldReason::ContinuesHold);
+            let reason = match is_own {
+                true => Reason::Gate(HoldReason::ContinuesHold),
+                false => Reason::Copy,
+            };
             let held_paths = hold.paths.iter().map(|path| (path.clone(), reason));
             let facts = ScanFacts {
                 held_paths: held_paths.collect(),

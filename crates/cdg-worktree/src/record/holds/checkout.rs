@@ -74,7 +74,7 @@ impl Recorder<'_> {
         if self.state.holds.is_empty() {
             return Ok(Vec::new());
         }
-        self.move_holds_to_branch()?;
+        self.rewrite_foreign_holds()?;
         let changed_paths = ChangedPaths::new(outdated_paths.iter());
         let (mut planned, mut paths) = (Vec::<ShownHold>::new(), BTreeSet::new());
         let mut seen_branches = BTreeSet::new();

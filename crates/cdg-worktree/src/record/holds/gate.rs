@@ -72,6 +72,8 @@ pub struct PlannedHold {
 pub struct SplitUpdates {
     pub published: Vec<FileUpdate>,
     pub holds: Vec<PlannedHold>,
+    /// Whether `published` has a change that would be held if another directory were known to follow.
+    pub has_discard: bool,
 }
 
 /// Which parts of a candidate are held.
@@ -100,6 +102,18 @@ impl Decision {
     fn is_held(&self, change: FileChange) -> bool {
         self.held_changes.contains(&change)
     }
+
+    /// `other` is the decision for the same candidate with fewer protections.
+    fn holds_more_than(&self, other: &Self) -> bool {
+        let count_held_bytes = |decision: &Self| -> usize {
+            let blocks = decision.blocks.iter().flatten();
+            (blocks.filter(|(_, is_held)| *is_held))
+                .map(|(block, _)| block.old.len() + block.new.len())
+                .sum()
+        };
+        self.held_changes.len() > other.held_changes.len()
+            || count_held_bytes(self) > count_held_bytes(other)
+    }
 }
 
 fn cover_texts(old: &str, new: &str) -> Replacement {
@@ -117,9 +131,9 @@ struct GateContext<'a> {
     earlier_threads: EarlierThreads,
     /// The new content of each changed file, by path.
     saved_files: BTreeMap<&'a str, &'a FileContent>,
-    /// Empty unless another directory follows the branch.
+    /// Empty until [`Recorder::load_git_evidence`] has run.
     baseline_files: BTreeMap<String, BaselineFile>,
-    /// `None` unless another directory follows the branch, and git may have committed a merge.
+    /// `None` until then, and unless git may have committed a merge.
     unmerged_lines: Option<UnmergedLines>,
     /// For each new path, the deltas by which files have left it.
     vacating_deltas: BTreeMap<String, Vec<DeltaId>>,
@@ -146,14 +160,22 @@ impl Recorder<'_> {
         facts: Option<&ScanFacts<'_>>,
     ) -> Result<SplitUpdates> {
         let mut decisions = Vec::from_iter(candidates.iter().map(|_| Decision::default()));
+        let mut has_discard = false;
         if let Some(facts) = facts {
             let mut context = self.load_gate_context(base, &candidates, facts)?;
-            for (candidate, decision) in candidates.iter().zip(&mut decisions) {
-                // An editor's save removes no file, unless it moves another to that path.
-                let update = &candidate.update;
-                context.provenance.protects_requested = update.new.is_some()
-                    || (update.list_paths()).any(|path| context.vacating_deltas.contains_key(path));
-                *decision = self.decide_candidate(candidate, &mut context)?;
+            let has_follower = self.has_other_follower();
+            if !has_follower {
+                decisions = self.decide_candidates(&candidates, &mut context)?;
+            }
+            if self.load_git_evidence(&candidates, &mut context)? || has_follower {
+                let shared_decisions = self.decide_candidates(&candidates, &mut context)?;
+                match has_follower {
+                    true => decisions = shared_decisions,
+                    false => {
+                        has_discard = (shared_decisions.iter().zip(&decisions))
+                            .any(|(shared, lone)| shared.holds_more_than(lone))
+                    }
+                }
             }
             for index in self.select_kept_candidates(&candidates, &decisions, &mut context)? {
                 context.provenance.protects_requested = false;
@@ -174,7 +196,46 @@ impl Recorder<'_> {
             }
         }
         split.holds.extend(holds.into_values());
+        split.has_discard = has_discard;
         Ok(split)
+    }
+
+    fn decide_candidates(
+        &mut self,
+        candidates: &[Candidate],
+        context: &mut GateContext<'_>,
+    ) -> Result<Vec<Decision>> {
+        Result::from_iter(candidates.iter().map(|candidate| {
+            // An editor's save removes no file, unless it moves another to that path.
+            let update = &candidate.update;
+            context.provenance.protects_requested = update.new.is_some()
+                || (update.list_paths()).any(|path| context.vacating_deltas.contains_key(path));
+            self.decide_candidate(candidate, context)
+        }))
+    }
+
+    /// Adds to `context` what git can have written at the paths of the unproven `candidates`. Returns
+    /// whether there is any such path.
+    fn load_git_evidence(
+        &mut self,
+        candidates: &[Candidate],
+        context: &mut GateContext<'_>,
+    ) -> Result<bool> {
+        let Some((baseline, repository)) =
+            (context.facts.git_baseline).zip(self.capture.get_checkout())
+        else {
+            return Ok(false);
+        };
+        let observed = candidates.iter().filter(|candidate| !candidate.is_proven);
+        let paths = observed.flat_map(|candidate| candidate.update.list_paths());
+        let paths = BTreeSet::from_iter(paths.map(str::to_owned));
+        context.baseline_files = repository.read_baseline_files(baseline, &paths)?;
+        if let Some(unscanned) = &baseline.unscanned_commits
+            && !unscanned.paths.is_disjoint(&paths)
+        {
+            context.unmerged_lines = Some(repository.read_unmerged_lines(unscanned)?);
+        }
+        Ok(!paths.is_empty())
     }
 
     fn load_gate_context<'a>(
@@ -184,21 +245,6 @@ impl Recorder<'_> {
         facts: &'a ScanFacts<'a>,
     ) -> Result<GateContext<'a>> {
         let updates = candidates.iter().map(|candidate| &candidate.update);
-        let (mut baseline_files, mut unmerged_lines) = (BTreeMap::new(), None);
-        if let Some(baseline) = facts.git_baseline
-            && self.has_other_follower()
-            && let Some(repository) = self.capture.get_checkout()
-        {
-            let observed = candidates.iter().filter(|candidate| !candidate.is_proven);
-            let paths = observed.flat_map(|candidate| candidate.update.list_paths());
-            let paths = BTreeSet::from_iter(paths.map(str::to_owned));
-            baseline_files = repository.read_baseline_files(baseline, &paths)?;
-            if let Some(unscanned) = &baseline.unscanned_commits
-                && !unscanned.paths.is_disjoint(&paths)
-            {
-                unmerged_lines = Some(repository.read_unmerged_lines(unscanned)?);
-            }
-        }
         let (layout, document) = (self.capture.get_layout(), self.replica.get_document());
         let saved_files = updates.clone().filter_map(|update| update.new.as_ref());
         let saved_files = saved_files.map(|(path, content)| (path.as_str(), content));
@@ -218,8 +264,8 @@ impl Recorder<'_> {
             saved_files: saved_files.collect(),
             base,
             facts,
-            baseline_files,
-            unmerged_lines,
+            baseline_files: BTreeMap::new(),
+            unmerged_lines: None,
             vacating_deltas,
         })
     }
@@ -356,15 +402,17 @@ impl Recorder<'_> {
             .iter()
             .flat_map(|file| [&file.committed, &file.staged]);
         let baselines = Vec::from_iter(git_contents.chain(&dropped).map(Option::as_ref));
+        let old_content = update.old.as_ref().map(|(_, content)| &content.bytes);
+        let is_uncommitted = git_file.is_some_and(|file| {
+            file.committed.as_ref().map(|content| &content.bytes) != old_content
+        });
 
         let (document, provenance) = (self.replica.get_document(), &mut context.provenance);
         let writes =
             (entry.as_ref()).map(|entry| document.list_file_writes(context.base, entry.file));
         let writes = writes.transpose()?.unwrap_or_default();
         let has_received_splice = provenance.has_received_splice(&writes)?;
-        // A copy's disk still has the deletions that its original holds, whichever scan reports them.
-        let is_after_restart = facts.is_after_restart
-            || (update.list_paths()).any(|path| self.state.inherited_hold_paths.contains(path));
+        let is_after_restart = facts.is_after_restart;
         let mut protection = FileProtection {
             has_received_content: inherited.has_content
                 || provenance.has_received_content(&writes)?,
@@ -381,7 +429,9 @@ impl Recorder<'_> {
 
         let (mut decision, changes) = (Decision::default(), list_file_changes(update));
         for &change in &changes {
-            protection.returns_to_baseline = returns_to_baseline(update, change, &baselines);
+            // `git clean` removes a renamed file, which leaves the evidence of `rm` at its old path.
+            protection.returns_to_baseline = returns_to_baseline(update, change, &baselines)
+                || (change == FileChange::Removal && is_uncommitted);
             // A removal would also publish each deletion that the file's hold has.
             protection.is_held = (candidate.earlier_hold.as_ref()).is_some_and(|hold| {
                 hold.changes.contains(&change) || change == FileChange::Removal
@@ -404,7 +454,14 @@ impl Recorder<'_> {
         let old_contents =
             old_files.flat_map(|file| [file.committed.as_ref(), file.staged.as_ref()]);
         let baselines = baselines.into_iter().chain(old_contents).flatten();
-        let baselines = Vec::from_iter(baselines.filter_map(FileContent::as_mergeable_text));
+        let mut baselines = Vec::from_iter(baselines.filter_map(FileContent::as_mergeable_text));
+        // Git may have removed an uncommitted file before it was written again.
+        let is_replaced =
+            (facts.git_baseline).is_none_or(|git| !git.unreplaced_paths.contains(path));
+        let is_new_file = is_replaced
+            && git_file.is_some_and(|file| file.committed.is_none())
+            && update.list_paths().all(|other| other == path);
+        baselines.extend(is_new_file.then_some(""));
         let has_hunks = update.new.is_some() && !is_binary(update);
         let is_unprotected = !has_received_splice
             && inherited.histories.is_empty()
@@ -428,6 +485,7 @@ impl Recorder<'_> {
                     earlier_histories: &inherited.histories,
                     held_text: candidate.earlier_hold.as_ref().map(|hold| &*hold.text),
                     baselines: &baselines,
+                    is_written_in_place: !is_replaced && dropped.is_none(),
                     is_after_restart,
                 };
                 Ok::<_, Error>(partition_hunks(new, &protection, &candidate.proofs))

@@ -8,6 +8,7 @@ mod file;
 mod quarantine;
 mod quarantined_text;
 mod remnants;
+mod saved_files;
 mod secrets;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -94,18 +95,6 @@ impl Recorder<'_> {
             Some(masked) => Ok(masked.content),
             // The file keeps its base, at which it is refused.
             None => read_content(self.replica.get_document(), &base, &change.path),
-        }
-    }
-
-    /// As [`Self::mask_redacted_text`], for files that are not on disk.
-    pub(super) fn mask_saved_files(
-        &mut self,
-        base: &[DeltaId],
-        changes: &[FileChange],
-    ) -> Result<Vec<FileChange>> {
-        match self.replica.get_document().get_redaction_count() {
-            0 => Ok(changes.to_vec()),
-            _ => Ok(self.mask_changes(base, false, changes, &BTreeMap::new())?.0),
         }
     }
 

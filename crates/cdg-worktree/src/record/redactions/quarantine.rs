@@ -83,9 +83,16 @@ fn decode_text(content: &FileContent) -> Option<Vec<char>> {
     Some(content.as_mergeable_text()?.chars().collect())
 }
 
-fn list_lines(content: Option<&FileContent>) -> BTreeSet<&str> {
+pub(super) fn list_lines(content: Option<&FileContent>) -> BTreeSet<&str> {
     let text = content.and_then(FileContent::as_mergeable_text);
     text.into_iter().flat_map(str::lines).collect()
+}
+
+/// Returns whether `content` lacks a line of `recorded` that has a placeholder.
+pub(super) fn has_edited_redaction(recorded: &FileContent, content: Option<&FileContent>) -> bool {
+    let lines = list_lines(content);
+    (list_lines(Some(recorded)).iter())
+        .any(|line| line.contains(REDACTION_PLACEHOLDER) && !lines.contains(line))
 }
 
 fn encode_text(content: &FileContent, text: &[char]) -> FileContent {
@@ -405,9 +412,7 @@ impl Recorder<'_> {
             let Some(file) = RedactedFile::load(self.replica.get_document(), base, path)? else {
                 continue;
             };
-            let lines = list_lines(content.as_ref());
-            has_edited_line |= (list_lines(Some(&file.content)).iter())
-                .any(|line| line.contains(REDACTION_PLACEHOLDER) && !lines.contains(line));
+            has_edited_line |= has_edited_redaction(&file.content, content.as_ref());
             recorded_contents.push(file.content);
         }
         if !has_edited_line {

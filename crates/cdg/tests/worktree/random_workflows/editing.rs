@@ -79,9 +79,6 @@ impl Workflow {
         let mut files = old_files.clone();
         files.insert(path.to_owned(), text.to_owned());
         self.save_file(index, path, text, description);
-        if let Some(git_texts) = self.expectations[index].git_texts.get(path) {
-            self.ledger.accept_rewritten_blocks(index, git_texts, text);
-        }
         self.expectations[index].accept_files(&old_files, &files)
     }
 
@@ -336,6 +333,10 @@ impl Workflow {
     pub(super) fn move_private_file(&mut self, index: usize) {
         let command = MOVE_COMMANDS.choose(&mut self.random).unwrap();
         self.log_step(index, command);
+        // A filtered file is recorded in its encrypted form, and its move to a plain path removes that.
+        if index == 0 && command.contains(".vault") {
+            self.has_early_removal.get_or_insert(true);
+        }
         self.checkouts[index].run_shell(&format!("({command}) 2> /dev/null || true"));
     }
 

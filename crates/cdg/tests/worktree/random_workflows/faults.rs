@@ -62,10 +62,6 @@ impl Workflow {
             self.log_step(index, format!("copied to {name}"));
             self.checkouts[index].run_shell(&format!("cp -a . ../{name}"));
             (self.checkouts).push(self.checkouts[index].get_sibling(&name));
-            // On `main`, the owner knows of other followers from its next sync.
-            if self.may_git_have_written {
-                self.announcement_route = vec![self.expectations.len(), index];
-            }
             let mut expectation = self.expectations[index].clone();
             // The copy holds a pending rename. If the original then loses the renamed file, it records
             // the file at the old path as an edit, so the hold shows those lines in both files.

@@ -146,21 +146,13 @@ impl Workflow {
                     record.copy_count = record.copy_count.max(1);
                 }
             }
-            if let Some(old) = old_files.get(path).filter(|old| *old != text) {
-                let texts = expectation.git_texts.entry(path.clone());
-                texts.or_insert([old.clone(), String::new()])[1].clone_from(text);
-            }
         }
         let [removed_lines, added_lines] = expectation.accept_files(old_files, &files);
         self.log_line_changes(index, &removed_lines, &added_lines);
         // If git restores the old path of a renamed file, the new file is a copy.
         let counts = count_lines(&files);
-        // A directory's own changes are protected only while it knows of another follower.
-        let is_alone = self.announcement_route.last() == Some(&index);
         for line in &added_lines {
             let record = self.ledger.get_record(line);
-            record.is_restorable |=
-                is_alone && self.expectations[index].removed_lines.contains(line);
             match counts[line] {
                 1 => record.rewrite_count += 1,
                 _ => record.copy_count += 1,
@@ -172,7 +164,13 @@ impl Workflow {
             // If no scan has seen the new path of a renamed file, only the rename has removed it.
             let mut renamed_lines = self.expectations[index].renamed_lines.values();
             let is_renamed = renamed_lines.any(|lines| lines.contains(line));
-            record.is_removable |= record.is_unprotected(line, index) && (is_renamed || is_alone);
+            let is_committed = || {
+                self.checkouts[index]
+                    .run_shell("git grep -h '' HEAD -- '*.txt*' || true")
+                    .contains(line)
+            };
+            record.is_removable |=
+                is_renamed && record.is_unprotected(line, index) && is_committed();
         }
         (self.ledger).accept_refilled_paths(&files, &mut self.expectations[index]);
     }

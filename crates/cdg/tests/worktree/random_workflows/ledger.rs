@@ -13,14 +13,13 @@
 //! | add or remove a line | `cdg resolve` accepted a hold that did so, or dropped one that added it |
 //! | show a line once more | an action wrote it once more |
 //! | treat a rename as a copy | its old path was refilled, or git replaced both files, before a sync |
-//! | remove a line that git removed | it is unprotected, and a save, a rename or a lone directory leaves the same evidence |
+//! | remove a line that git removed | it is committed, and a rename had removed its file before a scan |
 //!
 //! So a git command alone, a power loss, or a stale save of another directory's change is never a reason.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
-use cdg_diff::diff_text_lines;
 use rand::prelude::*;
 
 use crate::fixture::Checkout;
@@ -87,8 +86,6 @@ pub struct Expectation {
     pub has_new_inodes: bool,
     /// In a copy, the lines that only its original had. That records them too, whatever the copy does.
     pub pending_lines: BTreeSet<String>,
-    /// The text of each file before and after the git commands that have changed it since the last sync.
-    pub git_texts: BTreeMap<String, [String; 2]>,
     /// The lines of each file that was renamed since the last sync, by its old path.
     pub renamed_lines: BTreeMap<String, BTreeSet<String>>,
 }
@@ -254,27 +251,7 @@ impl Ledger {
         }
         expectation.counts.extend(actual);
         expectation.renamed_lines.clear();
-        expectation.git_texts.clear();
         expectation.has_new_inodes = false;
-    }
-
-    /// Notes that checkout `index` has saved `text` over the second of `git_texts`. If no scan has seen
-    /// git's text, a block that both git and the save changed has the evidence of an edit.
-    pub fn accept_rewritten_blocks(&mut self, index: usize, git_texts: &[String; 2], text: &str) {
-        let [old, git_text] = git_texts;
-        let list_blocks = |new: &str| {
-            let blocks = diff_text_lines(old, new).into_iter();
-            Vec::from_iter(blocks.map(|block| (block.old, new[block.new].to_owned())))
-        };
-        let git_blocks = list_blocks(git_text);
-        for block in list_blocks(text) {
-            for line in old[block.0.clone()].lines() {
-                let record = self.get_record(line);
-                record.is_removable |= !git_blocks.contains(&block)
-                    && !git_text.contains(line)
-                    && record.is_unprotected(line, index);
-            }
-        }
     }
 
     /// If `files` have related text at the old path of a renamed file, no scan may have seen that path empty.

@@ -89,8 +89,9 @@ struct Workflow {
     /// Git's first write separates the checkouts, so some seeds postpone it.
     is_git_enabled: bool,
     may_git_have_written: bool,
-    /// The checkouts that must sync, in this order, before the last of them knows that another follows it.
-    announcement_route: Vec<usize>,
+    /// Whether the owner has removed a line before it had heard of a guest, which git may have done.
+    /// `None` until its first sync.
+    has_early_removal: Option<bool>,
     log: Vec<String>,
 }
 
@@ -145,7 +146,7 @@ impl Workflow {
             checkouts,
             is_git_enabled: false,
             may_git_have_written: false,
-            announcement_route: vec![0],
+            has_early_removal: None,
             log: Vec::new(),
         }
     }
@@ -240,12 +241,14 @@ impl Workflow {
         self.network.set_state(LinkState::Connected);
         self.log_step(index, "sync");
         let result = self.checkouts[index].run_json("sync");
+        let has_early_removal =
+            (self.has_early_removal).unwrap_or(!self.expectations[0].removed_lines.is_empty());
         assert!(
-            self.may_git_have_written || result["branch"] == "main",
+            self.may_git_have_written || has_early_removal || result["branch"] == "main",
             "left the branch without a git command: {result}"
         );
-        if self.announcement_route.first() == Some(&index) {
-            self.announcement_route.remove(0);
+        if index == 0 {
+            self.has_early_removal = Some(has_early_removal);
         }
         let holds = result["holds"].as_array().unwrap().iter();
         let holds = Vec::from_iter(holds.map(|hold| format!("{} {}", hold["id"], hold["paths"])));

@@ -1,6 +1,7 @@
 //! Failures of random workflows, reduced to their necessary steps, or else as seeds.
 
 use cdg_testkit::Cluster;
+use serde_json::json;
 
 use super::history::History;
 use super::{can_restart, run_history};
@@ -289,9 +290,7 @@ fn an_unscanned_move_keeps_its_prompt_through_a_stash() {
     assert_agent_line(&checkouts[0], "notes.txt");
 }
 
-/// The expected failure of `copy_gives_held_text_to_call`.
 #[test]
-#[should_panic(expected = "tool: Bash")]
 fn held_text_keeps_its_cause_in_a_copy() {
     let (_cluster, origin) = create_origin();
     let [_, guest] = create_pair(&origin, "cause");
@@ -317,16 +316,27 @@ fn seeds_that_found_bugs_pass() {
     }
 }
 
-/// The expected failure of `removed_file_returns_in_copy`.
 #[test]
-fn a_removed_file_stays_removed_in_a_copy() {
-    if can_restart() {
-        let (cluster, history) = (
-            Cluster::start(BINARY, 1).unwrap(),
-            History::parse("11151:0@37,6@59,8@65,12@77,14@81,17@89,40@192"),
-        );
-        let failure = run_history(&cluster.get_endpoint(), &history, true).err();
-        let failure = failure.expect("the seed passes; is the bug fixed?");
-        assert!(failure.reason.starts_with("resurrected: "), "{failure}");
+fn a_file_that_returns_with_a_copys_duplicates_keeps_its_conflict() {
+    let (_cluster, origin) = create_origin();
+    let [owner, guest] = create_pair(&origin, "revival");
+    owner.run_cdg("sync");
+    insert_agent_line(&owner);
+    // The deletion of this duplicate joins both recordings of `tax.py` while that file is absent.
+    (owner.start_agent("claude")).run_edit("t3", "notes.txt", "first", "first\nsecond");
+    // The proof keeps the removal from being held.
+    let patch = json!({ "command": "*** Begin Patch\n*** Delete File: tax.py\n*** End Patch" });
+    (owner
+        .start_agent("codex")
+        .with_call("t2", "apply_patch", patch))
+    .run_call(|| owner.remove_file("tax.py"));
+    owner.run_steps("cp -a . ../copy; cd ../copy; cdg sync");
+    guest.run_shell("echo teammate >> tax.py");
+    let checkouts = [owner.clone(), guest, owner.get_sibling("copy")];
+    sync_all(&checkouts);
+    for checkout in &checkouts {
+        assert_eq!(checkout.read_file("tax.py").matches("DISCOUNT").count(), 1);
+        let conflicts = checkout.run_json("conflicts")["conflicts"].to_string();
+        assert!(conflicts.contains("edit_remove"), "{conflicts}");
     }
 }

@@ -1,0 +1,63 @@
+# Discards that git does not label, and what git has saved
+
+## Problem
+
+Eight open bugs lost text, uploaded a private file or gave a wrong answer. They had four causes:
+
+| Cause | Invariant | Bugs |
+| --- | --- | --- |
+| The owner took "no follower is known" for "nobody follows" | A change that git may have made reaches no other directory without a decision | [1](bugs/discard_reaches_new_follower.md) |
+| A discard was recognized only by its exact result | Shared uncommitted text of which a replaced file keeps nothing is discarded | [2](bugs/cleaned_rename_removes_shared_file.md), [3](bugs/rewritten_discard_is_shared.md) |
+| A scan read only the commits that a reference has | A scan reads every tree that git has saved from the disk since the previous one | [4](bugs/unscanned_edit_in_git_is_not_recorded.md), [5](bugs/popped_private_file_is_recorded.md) |
+| The recorder's own writes counted as a user's | Writing a change again changes neither its cause nor a conflict | [6](bugs/copy_gives_held_text_to_call.md), [7](bugs/removed_file_returns_in_copy.md), [8](bugs/stale_save_after_concurrent_rename_loses_prompt.md) |
+
+## Unknown followers
+
+No download proves that nobody follows: a guest may join just after it, and one without the write role never announces itself.
+
+| Option | Result |
+| --- | --- |
+| Always hold | Not built. A lone engineer would confirm each removal of a scratch file. |
+| Hold until a download shows no follower, and then accept | Not built. `cdg fork` and `cdg export git` would omit the change meanwhile, and offline that has no end. It misses readers. |
+| Mark the change by a git record, or by an accepted hold | Not built. Merges and exports read git records, and either would be in a lone engineer's log. |
+| Mark it on a side branch | Not built. The mark could arrive after the change. |
+| **Mark it by the tag of its actor, and stop followers before it** | Built. Each delta carries the mark, and no format changes. |
+
+The mark alone made guests leave in 6 of 666 tests, in which the owner had removed or rewritten a file before its first sync after the guest had joined.
+So `cdg sync` now keeps such a change in the spool until it has downloaded, which gives a hold. A follower also ignores a marked change
+whose result it already has, such as the removal of a file that never reached it. Only another command, or a reader, still causes a departure.
+
+The cost is that a lone directory now reads git's baseline too.
+
+## Discards that are written again
+
+The gate held a rewritten block only if the save replaced *every* uncommitted block, and never in an uncommitted file. Each block now counts alone,
+and an uncommitted file has the empty baseline. That held `echo 2 > counter` after `echo 1 > counter`, so the scan records more evidence:
+a file that has kept its inode and birth time was not written by git.
+
+| The gate's model, from seed 300,000; every save replaces the file | Before, 2,000 seeds | Now, 1,000 seeds |
+| --- | --- | --- |
+| Two teammates: needless holds | 2.58% | 2.91% |
+| The same with an editor plugin | 0.91% | 0.99% |
+| One engineer | 0.03% | 0.03% |
+| Three hostile directories: shared discards with another write, per 1,000 seeds | 11.5 | 7 |
+
+A rewrite that keeps a word is still shared. [Its bug](bugs/rewritten_discard_is_shared.md) has the proof that only holding every such edit would cover it.
+
+## What git has saved
+
+A dropped stash has no reference and no reflog entry, but its objects are new. After git has run, a scan lists the loose objects that are newer than
+the previous snapshot, which takes 256 `stat` calls, and those of a new cruft pack. A stash is a commit whose second parent is git's "index on" commit.
+Labels still use only the listed stashes.
+
+The index is read like a commit. A blob counts only if its file has changed since the previous scan, and neither that scan, this one nor the
+previous index had it, so `git add -p` of a scanned file creates no branch.
+
+A redaction used to omit a whole stash. A saved file now gets what a scan would have given it: placeholders, or else it is omitted where a file on disk would be quarantined.
+
+## Wrong guesses
+
+| Guess | What showed that it was wrong |
+| --- | --- |
+| Any duplicate in a revived file ends its conflict | Three scripts passed without the fix. The engine deletes a duplicate as a merge's write, unless one side already has both copies. |
+| A stale save finds its origin in the renamed file | The scenario still failed. It passes with the version at the old path. |
