@@ -9,6 +9,9 @@ use super::{Repository, TreeEntry, split_fields};
 use crate::disk::content::{FileContent, decode_mode, encode_mode};
 use crate::error::Result;
 
+/// Bounds the memory of [`CommittedFiles`].
+const MAX_LATER_PATH_COUNT: usize = 1000;
+
 /// A file in a git tree or in git's index.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GitBlob {
@@ -71,6 +74,14 @@ pub struct BaselineFile {
     pub staged: Option<FileContent>,
 }
 
+/// The files of one commit that were last read.
+#[derive(Default)]
+pub struct CommittedFiles {
+    commit: Option<String>,
+    paths: BTreeSet<String>,
+    files: BTreeMap<String, Option<FileContent>>,
+}
+
 impl Repository {
     /// Lists the paths at which git's index differs from `head`, apart from unmerged ones.
     pub(super) fn list_staged_blobs(&self, head: Option<&str>) -> Result<PathBlobs> {
@@ -94,19 +105,32 @@ impl Repository {
             .collect())
     }
 
-    /// Reads each of `paths`, which must be among the changes that `baseline` precedes.
+    /// Reads each of `paths`, which must be among the changes that `baseline` precedes. If `cache` lacks one,
+    /// it also gets those that `list_later_paths` returns, so that many scans share one read.
     pub fn read_baseline_files(
         &self,
         baseline: &GitBaseline,
         paths: &BTreeSet<String>,
+        cache: &mut CommittedFiles,
+        list_later_paths: impl FnOnce() -> Result<Vec<String>>,
     ) -> Result<BTreeMap<String, BaselineFile>> {
-        let mut committed_files = match baseline.commit.as_ref().filter(|_| !paths.is_empty()) {
-            // The commit may have been garbage collected.
-            Some(commit) if self.resolve_commit(commit)?.is_some() => {
-                self.read_paths(commit, paths)?
-            }
-            _ => BTreeMap::new(),
-        };
+        if cache.commit != baseline.commit || !paths.is_subset(&cache.paths) {
+            let later_paths = list_later_paths()?.into_iter().take(MAX_LATER_PATH_COUNT);
+            let paths = BTreeSet::from_iter(paths.iter().cloned().chain(later_paths));
+            let files = match &baseline.commit {
+                // The commit may have been garbage collected.
+                Some(commit) if self.resolve_commit(commit)?.is_some() => {
+                    self.read_paths(commit, &paths)?
+                }
+                _ => BTreeMap::new(),
+            };
+            let commit = baseline.commit.clone();
+            *cache = CommittedFiles {
+                commit,
+                paths,
+                files,
+            };
+        }
         let entries = Vec::from_iter(paths.iter().filter_map(|path| {
             Some(
                 baseline
@@ -120,7 +144,7 @@ impl Repository {
         let mut staged_files =
             BTreeMap::from_iter(entries.iter().map(|entry| &entry.path).zip(contents));
         let files = paths.iter().map(|path| {
-            let committed = committed_files.remove(path).flatten();
+            let committed = cache.files.get(path).cloned().flatten();
             let staged = match baseline.staged_blobs.contains_key(path) {
                 true => staged_files.remove(path).flatten(),
                 false => committed.clone(),

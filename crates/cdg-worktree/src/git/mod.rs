@@ -27,7 +27,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-pub(crate) use baseline::{BaselineFile, GitBaseline, GitBlob, PathBlobs, UnscannedCommits};
+pub(crate) use baseline::{
+    BaselineFile, CommittedFiles, GitBaseline, GitBlob, PathBlobs, UnscannedCommits,
+};
 pub(crate) use conversion::{Conversion, ConversionReport};
 pub(crate) use export::CommitBuilder;
 pub(crate) use history::{Movement, MovementKind};

@@ -66,6 +66,7 @@ use crate::capture::Capture;
 use crate::capture::spool::{Observation, SpoolEntry};
 use crate::clock::get_time_ms;
 use crate::error::Result;
+use crate::git::CommittedFiles;
 use crate::origins::OriginSources;
 use changes::{BaseKind, DiskChanges, Origin};
 use holds::ScanFacts;
@@ -102,6 +103,7 @@ pub struct Recorder<'a> {
     author: &'a str,
     state: RecorderState,
     origin_sources: Option<OriginSources>,
+    committed_files: CommittedFiles,
     /// Whether the current spool entry has led to a new branch.
     has_created_branch: bool,
     _lease: RecordLease,
@@ -119,6 +121,7 @@ impl<'a> Recorder<'a> {
             author,
             state,
             origin_sources: None,
+            committed_files: CommittedFiles::default(),
             has_created_branch: false,
             _lease: lease,
         };

@@ -229,13 +229,18 @@ impl Recorder<'_> {
         let observed = candidates.iter().filter(|candidate| !candidate.is_proven);
         let paths = observed.flat_map(|candidate| candidate.update.list_paths());
         let paths = BTreeSet::from_iter(paths.map(str::to_owned));
-        context.baseline_files = repository.read_baseline_files(baseline, &paths)?;
+        if paths.is_empty() {
+            return Ok(false);
+        }
+        let (cache, database) = (&mut self.committed_files, self.capture.get_database());
+        context.baseline_files = repository
+            .read_baseline_files(baseline, &paths, cache, || database.list_spooled_paths())?;
         if let Some(unscanned) = &baseline.unscanned_commits
             && !unscanned.paths.is_disjoint(&paths)
         {
             context.unmerged_lines = Some(repository.read_unmerged_lines(unscanned)?);
         }
-        Ok(!paths.is_empty())
+        Ok(true)
     }
 
     fn load_gate_context<'a>(
