@@ -1,10 +1,7 @@
 # An unrelated rename makes a copied checkout miss a rename whose old path is reused
-- Status: open
-- Kind: other
-- Known issue: If a copied checkout renames two files before its first scan and reuses one old path, a teammate's concurrent edit of that file stays at the old path, as a conflict in the new file
-- Advice: Run `cdg status` in a copy before you change it
+- Status: fixed
 - Scripts: `second_rename_in_copy_misplaces_edit`
 - Finder: a model that reviewed the allowances of the random tests, from seed 13070
-- Cause: Not diagnosed. The same rename is paired when it is alone, and when the second path is reused too, so the evidence suffices.
-- Fix: None yet. `Expectation::has_new_inodes` of the random workflows allows the doubled lines, and must go with this bug.
-- Test: the scenario, an expected failure
+- Cause: With any removal in the scan, a created file counts as a possible copy of each other file that had its content. That included the file which had been replaced at the reused path.
+- Fix: A file does not remain if it was replaced. The scan names the only path that had the content, and the matcher pairs the two if that path is a possible source. The ledger's allowance is deleted.
+- Test: the scenario

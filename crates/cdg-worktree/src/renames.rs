@@ -32,6 +32,10 @@ pub struct ProvenMoves {
     pub old_paths: BTreeMap<String, String>,
     /// The removed and created files that equal a file which remains, so that their content proves nothing.
     pub duplicated_paths: BTreeSet<String>,
+    /// For each of those that only one other path had the content of, that path. If the file there has
+    /// been replaced, it does not remain.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sole_originals: BTreeMap<String, String>,
 }
 
 impl ProvenMoves {
@@ -39,6 +43,7 @@ impl ProvenMoves {
         Self {
             old_paths: BTreeMap::new(),
             duplicated_paths: BTreeSet::new(),
+            sole_originals: BTreeMap::new(),
         }
     }
 
@@ -63,7 +68,6 @@ pub fn match_changes(changes: &[PathChange<'_>], moves: &ProvenMoves) -> Vec<(us
     }));
     let list_files = |side: usize| Vec::from_iter(changes.iter().map(|change| change[side]));
     let (mut matcher, old_paths) = (Matcher::new(list_files(0), list_files(1)), &moves.old_paths);
-    matcher.duplicated_paths.extend(&moves.duplicated_paths);
     for (source, target) in select_renames(changes, &is_discontinued, old_paths) {
         matcher.add_pair(source, target);
     }
@@ -84,6 +88,10 @@ pub fn match_changes(changes: &[PathChange<'_>], moves: &ProvenMoves) -> Vec<(us
             });
         }
     }
+    let source_paths = FxHashSet::from_iter(matcher.removed.iter().flatten().map(|file| &file.0));
+    (matcher.duplicated_paths).extend(moves.duplicated_paths.iter().filter(|path| {
+        (moves.sole_originals.get(*path)).is_none_or(|original| !source_paths.contains(original))
+    }));
     matcher.match_contents()
 }
 

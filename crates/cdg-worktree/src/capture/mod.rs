@@ -191,7 +191,7 @@ impl Capture {
         self.add_removed_submodule_files(&mut state)?;
         let commits = self.list_new_commits(&state)?;
         let git_change = self.extract_git_change(&mut state, &moves)?;
-        moves.duplicated_paths = self.list_duplicated_paths(&state, &moves)?;
+        self.find_duplicated_paths(&state, &mut moves)?;
         let git_files = git_change.as_ref().map_or(&[][..], |(_, files)| files);
         let saved_commits = self.list_saved_commits(&state, git_files)?;
         (state.inspected_paths).retain(|path| !state.unsettled_paths.contains(path));

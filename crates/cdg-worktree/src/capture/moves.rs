@@ -66,20 +66,20 @@ impl Capture {
         })
     }
 
-    /// Computes [`ProvenMoves::duplicated_paths`]. It reads the whole file index, which must still be
+    /// Sets [`ProvenMoves::duplicated_paths`] and [`ProvenMoves::sole_originals`]. It reads the whole file index, which must still be
     /// that of the previous scan, only if no inode explains both a removal and a creation of `state`.
-    pub(super) fn list_duplicated_paths(
+    pub(super) fn find_duplicated_paths(
         &self,
         state: &DiskState,
-        moves: &ProvenMoves,
-    ) -> Result<BTreeSet<String>> {
+        moves: &mut ProvenMoves,
+    ) -> Result<()> {
         let moved_paths = BTreeSet::from_iter(moves.old_paths.iter().flat_map(<[_; 2]>::from));
         let changes = (state.changes.iter()).filter(|change| !moved_paths.contains(&change.path));
         let mut removals = (changes.clone().filter(|change| change.content.is_none())).peekable();
         let mut creations =
             (changes.filter(|change| state.created_paths.contains(&change.path))).peekable();
         if removals.peek().and(creations.peek()).is_none() {
-            return Ok(BTreeSet::new());
+            return Ok(());
         }
         let mut paths_by_blob = HashMap::<_, Vec<_>>::new();
         for FileChange { path, content } in removals.chain(creations) {
@@ -100,17 +100,25 @@ impl Capture {
                 .map(|change| &change.path)
                 .filter(|path| !moved_paths.contains(path)),
         );
-        let mut paths = BTreeSet::new();
+        let mut originals_by_blob = HashMap::<_, Vec<_>>::new();
         for (directory, bytes) in self.database.read_directories(&Scope::All)? {
             for (name, entry) in DirectoryRecord::decode(&bytes)?.files {
                 if paths_by_blob.contains_key(&entry.blob)
-                    && !removed_paths.contains(&join_path(&directory, &name))
+                    && let path = join_path(&directory, &name)
+                    && !removed_paths.contains(&path)
                 {
-                    paths.extend(paths_by_blob.remove(&entry.blob).into_iter().flatten());
+                    originals_by_blob.entry(entry.blob).or_default().push(path);
                 }
             }
         }
-        Ok(paths)
+        for (blob, originals) in originals_by_blob {
+            let paths = paths_by_blob.remove(&blob).unwrap_or_default();
+            if let ([path], [original]) = (&paths[..], &originals[..]) {
+                moves.sole_originals.insert(path.clone(), original.clone());
+            }
+            moves.duplicated_paths.extend(paths);
+        }
+        Ok(())
     }
 
     /// Reads those of `paths` that still have their content in `index`. The next scan finds the others.

@@ -3,7 +3,7 @@
 //! Invariant: a scan reads every tree that git has saved from the disk since the previous one, and still
 //! has: the new commits, the index, and each new stash with its index, also if it has been dropped.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use super::Capture;
 use super::disk_state::DiskState;
@@ -13,7 +13,8 @@ use crate::admission::Reason;
 use crate::admission::state::AdmissionState;
 use crate::digest::compute_digest;
 use crate::disk::content::FileChange;
-use crate::disk::index::IndexEntry;
+use crate::disk::index::{DirectoryRecord, IndexEntry};
+use crate::disk::scan::Scope;
 use crate::error::Result;
 use crate::git::{
     GitBlob, GitSnapshot, MovementKind, RepositoryChange, TreeEntry, compute_object_id,
@@ -88,7 +89,7 @@ impl Capture {
         Ok(())
     }
 
-    /// Lists the untracked files of `stash` that no scan has seen, and whose content is not committed.
+    /// Lists the untracked files of `stash` that no scan has seen, and whose content is neither committed nor recorded.
     fn list_unknown_files(
         &self,
         RepositoryChange { repository, .. }: &RepositoryChange<'_>,
@@ -101,7 +102,7 @@ impl Capture {
         let committed_entries = repository.list_tree(head, &[])?.into_iter();
         let committed_objects = BTreeSet::from_iter(committed_entries.map(|entry| entry.object));
         let (seen, mut index) = (self.load_seen_files()?, IndexEditor::new(&self.database));
-        let mut paths = BTreeSet::new();
+        let mut entries = Vec::new();
         for entry in repository.list_tree(untracked, &[])? {
             let path = repository.add_prefix(&entry.path);
             let is_known = committed_objects.contains(&entry.object)
@@ -109,11 +110,37 @@ impl Capture {
                 || admission.named_paths.contains_key(&path)
                 || seen.public_files.contains_key(&path)
                 || index.get_entry(&path)?.is_some();
-            paths.extend((!is_known).then_some(path));
+            entries.extend((!is_known).then_some(entry));
         }
+        let mut paths = BTreeSet::from_iter(
+            entries
+                .iter()
+                .map(|entry| repository.add_prefix(&entry.path)),
+        );
         let candidates = paths.iter().map(|path| (path.clone(), false));
         for path in self.select_ignored_paths(candidates.collect())? {
             paths.remove(&path);
+        }
+        entries.retain(|entry| paths.contains(&repository.add_prefix(&entry.path)));
+        if entries.is_empty() {
+            return Ok(paths);
+        }
+        let mut recorded_blobs = HashSet::new();
+        for bytes in self.database.read_directories(&Scope::All)?.values() {
+            recorded_blobs.extend(
+                DirectoryRecord::decode(bytes)?
+                    .files
+                    .values()
+                    .map(|file| file.blob),
+            );
+        }
+        for (content, entry) in repository.read_files(&entries)?.iter().zip(&entries) {
+            if content
+                .as_ref()
+                .is_some_and(|content| recorded_blobs.contains(&IndexEntry::new(content).blob))
+            {
+                paths.remove(&repository.add_prefix(&entry.path));
+            }
         }
         Ok(paths)
     }

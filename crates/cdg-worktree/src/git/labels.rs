@@ -208,6 +208,14 @@ impl Repository {
             (head, _, Some(tree)) => {
                 let mut blobs = map_blobs(self.diff_commits(head.as_deref(), tree)?);
                 blobs.retain(|path, blob| !writes.is_committed(path, blob.as_ref()));
+                // A removal that git has stashed and applied again is the user's, such as half of a rename.
+                for stash in current.list_created_stashes(previous) {
+                    for entry in self.diff_commits(Some(&format!("{stash}^")), stash)? {
+                        if entry.mode.is_none() && blobs.get(&entry.path) == Some(&None) {
+                            blobs.remove(&entry.path);
+                        }
+                    }
+                }
                 writes.certain.append(&mut blobs);
             }
             _ => {}

@@ -51,9 +51,11 @@ fn keeps_changes(
     {
         return Ok(false);
     }
-    // An edit of a version with a conflict would count as its resolution.
-    if !(document.list_conflicted_paths(version, |other| other == path)?).is_empty() {
-        return Ok(false);
+    // An edit would count as the resolution of a conflict, so the disk must have shown that.
+    for conflict in document.list_conflicts(version, Some(path), None, Unit::Scalar)? {
+        if !document.contains_version(base, &conflict.deltas)? {
+            return Ok(false);
+        }
     }
     let counts = document.count_actor_deltas(base)?;
     let is_later = |delta: DeltaId| counts.get(&delta.actor) <= Some(&delta.sequence);

@@ -285,17 +285,6 @@ impl Workflow {
         let lines = expectation.renamed_lines.entry(path.clone()).or_default();
         lines.extend(text.lines().map(str::to_owned));
         expectation.vacated_paths.insert(path);
-        // Without inodes, a rename whose old path is reused equals `cp` and a rewrite. Beside another
-        // rename, the recorder takes it for that.
-        if expectation.has_new_inodes && expectation.renamed_lines.len() > 1 {
-            let files = read_files(&self.checkouts[index]);
-            let reused =
-                (expectation.renamed_lines.iter()).filter(|(path, _)| files.contains_key(*path));
-            for line in reused.flat_map(|(_, lines)| lines) {
-                let record = self.ledger.get_record(line);
-                record.copy_count = record.copy_count.max(1);
-            }
-        }
     }
 
     /// An agent's `Edit` call replaces a line, whoever wrote it.

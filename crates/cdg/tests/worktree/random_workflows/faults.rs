@@ -79,7 +79,7 @@ impl Workflow {
                     .filter(|other| other.has_seen_line(line));
                 seen.count() == 1
             });
-            (expectation.pending_lines, expectation.has_new_inodes) = (lines, true);
+            expectation.pending_lines = lines;
             self.expectations.push(expectation);
         }
     }

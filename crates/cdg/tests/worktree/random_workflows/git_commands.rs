@@ -95,9 +95,6 @@ impl Workflow {
             self.log_step(index, command);
             run_script(command);
         }
-        if command.contains("stash -u") {
-            (self.ledger).accept_stashed_renames(&mut self.expectations[index]);
-        }
         while !checkout.run_git("ls-files --unmerged").is_empty() {
             self.accept_git_changes(index, &old_files);
             if self.random.random() {

@@ -12,7 +12,7 @@
 //! | restore a line once | a power loss or a dropped hold had removed it from this disk |
 //! | add or remove a line | `cdg resolve` accepted a hold that did so, or dropped one that added it |
 //! | show a line once more | an action wrote it once more |
-//! | treat a rename as a copy | its old path was refilled, or git replaced both files, before a sync |
+//! | treat a rename as a copy | its old path was refilled with related text before a sync |
 //! | remove a line that git removed | it is committed, and a rename had removed its file before a scan |
 //!
 //! So a git command alone, a power loss, or a stale save of another directory's change is never a reason.
@@ -82,8 +82,6 @@ pub struct Expectation {
     pub revivable_lines: BTreeSet<String>,
     /// The lines that a stale save has written again here. Its hold shows them beside any other copy.
     pub rewritten_lines: BTreeSet<String>,
-    /// Whether this is a copy that has not synced yet, so that no inode proves a rename.
-    pub has_new_inodes: bool,
     /// In a copy, the lines that only its original had. That records them too, whatever the copy does.
     pub pending_lines: BTreeSet<String>,
     /// The lines of each file that was renamed since the last sync, by its old path.
@@ -251,7 +249,6 @@ impl Ledger {
         }
         expectation.counts.extend(actual);
         expectation.renamed_lines.clear();
-        expectation.has_new_inodes = false;
     }
 
     /// If `files` have related text at the old path of a renamed file, no scan may have seen that path empty.
@@ -265,18 +262,6 @@ impl Ledger {
                 let record = self.get_record(&line);
                 record.copy_count = record.copy_count.max(1);
             }
-        }
-    }
-
-    /// Git has removed and written again both paths of each unscanned rename. Only the tracked one is labelled,
-    /// so the other is a copy.
-    pub fn accept_stashed_renames(&mut self, expectation: &mut Expectation) {
-        for line in std::mem::take(&mut expectation.renamed_lines)
-            .into_values()
-            .flatten()
-        {
-            let record = self.get_record(&line);
-            record.copy_count = record.copy_count.max(1);
         }
     }
 

@@ -291,6 +291,22 @@ fn an_unscanned_move_keeps_its_prompt_through_a_stash() {
 }
 
 #[test]
+fn a_copy_edits_a_conflicted_file_whose_pending_rename_the_branch_has() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "conflict");
+    for (checkout, line) in checkouts.iter().zip(["owner", "guest"]) {
+        checkout.run_shell(&format!("sed -i '1a {line}' tax.py"));
+    }
+    sync_all(&checkouts);
+    let guest = &checkouts[1];
+    guest.run_steps("mv tax.py moved.py; echo other > tax.py; cp -a . ../copy; cdg sync");
+    let copy = guest.get_sibling("copy");
+    copy.run_steps("echo later >> moved.py; cdg sync");
+    assert_eq!(copy.run_shell("grep -l RATE *"), "moved.py\n");
+    assert!(copy.read_file("moved.py").ends_with("later\n"));
+}
+
+#[test]
 fn held_text_keeps_its_cause_in_a_copy() {
     let (_cluster, origin) = create_origin();
     let [_, guest] = create_pair(&origin, "cause");
