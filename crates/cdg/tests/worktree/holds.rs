@@ -269,7 +269,9 @@ fn a_change_that_undoes_a_received_change_of_a_whole_file_is_held() {
             let (_cluster, owner) = start_host();
             owner.run_steps(r"seq 9 > text; printf '\377old' > binary; cdg sync");
             let guest = owner.clone_thread("guest");
-            owner.run_shell(received);
+            // The removal of an uncommitted file is itself held.
+            owner.run_steps(&format!("{received}; cdg sync"));
+            resolve_holds(&owner, true);
             sync_checkouts([&owner, &guest]);
             guest.run_shell(observed);
             assert_hold(&guest, &owner, should_accept);
