@@ -60,4 +60,5 @@ A redaction used to omit a whole stash. A saved file now gets what a scan would 
 | Guess | What showed that it was wrong |
 | --- | --- |
 | Any duplicate in a revived file ends its conflict | Three scripts passed without the fix. The engine deletes a duplicate as a merge's write, unless one side already has both copies. |
+| A copy can adopt an inherited hold that a teammate has accepted | Seed 15367 doubled a line: the copy and its original recorded a pending edit against different bases. |
 | A stale save finds its origin in the renamed file | The scenario still failed. It passes with the version at the old path. |

@@ -1,6 +1,7 @@
 //! A concurrent edit follows the file that it was made in, although another file has equal content.
 
 use crate::fixture::{BINARY, Checkout};
+use crate::holds::resolve_holds;
 use crate::owners::sync_all;
 use crate::syncing::start_host;
 
@@ -20,6 +21,11 @@ fn move_beside_edit(mover_index: usize, has_siblings: bool, script: &str) -> (Ch
     let checkouts = [owner.clone(), owner.clone_thread("guest")];
     let (mover, editor) = (&checkouts[mover_index], &checkouts[1 - mover_index]);
     mover.run_shell(script);
+    // A removal of uncommitted files is held once the owner has heard of its guest.
+    if mover_index == 0 {
+        mover.run_cdg("sync");
+        resolve_holds(mover, true);
+    }
     editor.run_shell("echo EXPOSE >> api/Dockerfile");
     sync_all(&checkouts);
     let [paths, other_paths] =

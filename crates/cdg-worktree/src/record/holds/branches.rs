@@ -337,9 +337,6 @@ impl Recorder<'_> {
     /// the current branch. Git may have led the directory to that branch, or the directory may be a copy.
     pub(in crate::record) fn rewrite_foreign_holds(&mut self) -> Result<()> {
         let branch = self.replica.get_branch().to_owned();
-        if !self.state.holds.iter().all(|hold| self.is_own_hold(hold)) {
-            self.adopt_accepted_holds()?;
-        }
         let mut holds = self.state.holds.clone();
         holds.retain(|hold| {
             !hold.is_hidden
@@ -349,7 +346,8 @@ impl Recorder<'_> {
             let Some(path) = hold.paths.first() else {
                 continue;
             };
-            // The original closes a hold when its own disk changes.
+            // A copy ignores what has become of its original's hold since. Both must record the pending
+            // edits against one base, or they would insert a line at two positions.
             let is_own = self.is_own_hold(&hold);
             if is_own && is_closed(self.replica.get_document(), &hold.branch)? {
                 continue;

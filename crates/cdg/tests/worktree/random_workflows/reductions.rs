@@ -324,7 +324,7 @@ fn seeds_that_found_bugs_pass() {
         return;
     }
     let cluster = Cluster::start(BINARY, 1).unwrap();
-    for seed in [18, 2021, 2024, 2032, 2172, 2196, 10425, 10643] {
+    for seed in [18, 2021, 2024, 2032, 2172, 2196, 10425, 10643, 15286, 15367] {
         let history = History { seed, steps: None };
         if let Err(failure) = run_history(&cluster.get_endpoint(), &history, true) {
             panic!("{failure}");
