@@ -1,7 +1,7 @@
 """A guest's `git clean` of its own file is held, although the guest then writes that path again.
 
-In the twin, `overwritten`, the guest replaces the file without git. With `similar`, the new text has
-a word of the old one. `twins` checks that this cannot be told from an edit, and is reversible.
+In the twin, `overwritten`, the guest replaces the file without git. With `similar`, the new text
+has a word of the old one. `twins` checks that this cannot be told from an edit, and is reversible.
 --control scans after `git clean`.
 """
 
