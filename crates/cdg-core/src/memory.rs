@@ -84,6 +84,10 @@ impl Source for MemorySource {
         self.head_view.clone()
     }
 
+    fn is_head_view_expected(&self) -> bool {
+        self.head_view.is_some()
+    }
+
     fn open_snapshot(&mut self, name: &str) -> Option<Box<dyn BlockSource>> {
         Some(Box::new(self.get_snapshot(name)?))
     }

@@ -7,8 +7,8 @@ use cdg_delta::{BlobId, BlobRange, Chunk};
 use cdg_graph::DeltaId;
 use cdg_text::{BlockSource, Snapshot};
 
-use crate::HeadView;
 use crate::error::SourceError;
+use crate::{HeadView, HeadViewKey};
 
 /// Stored chunks, blobs and snapshots. Only the thread that calls the document calls the source.
 ///
@@ -45,6 +45,9 @@ pub trait Source {
     fn is_head_view_expected(&self) -> bool {
         false
     }
+
+    /// Asks for the view of `key`, with any cursor. It must not wait.
+    fn request_head_view(&self, _key: HeadViewKey) {}
 
     /// Returns the blocks last written as `name`. A missing or damaged block causes a rebuild.
     fn open_snapshot(&mut self, name: &str) -> Option<Box<dyn BlockSource>>;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_core::{BlockSource, HeadView, Source, SourceError};
+use cdg_core::{BlockSource, HeadView, HeadViewKey, Source, SourceError};
 use cdg_delta::{BlobId, BlobRange, Chunk};
 use cdg_graph::DeltaId;
 
@@ -46,6 +46,10 @@ impl Source for Store {
 
     fn get_head_view(&self) -> Option<Arc<HeadView>> {
         self.get_head_view_slot().get_view()
+    }
+
+    fn request_head_view(&self, key: HeadViewKey) {
+        self.get_head_view_slot().request_view(key);
     }
 
     fn is_head_view_expected(&self) -> bool {

@@ -223,7 +223,7 @@ impl<S: Source> Document<S> {
             return Ok(false);
         }
         if cost < MIN_STEP_COST.min(self.options.snapshot_interval.max(1)) {
-            let has_resolved = !self.has_unused_head_view() && self.resolve_next_file();
+            let has_resolved = !self.is_head_view_expected() && self.resolve_next_file();
             if has_resolved && self.resolvable_files.is_empty() {
                 // A manifest may not have arrived yet.
                 self.get_head(MAIN_BRANCH)
@@ -246,7 +246,8 @@ impl<S: Source> Document<S> {
         let runs = runs.filter(|run| run.run < end).collect();
         self.queue_runs(&mut weaves, runs, file_count)?;
         self.loader.evict_chunks(0);
-        let has_view = self.has_unused_head_view();
+        // A view needs only queued runs, and resolving them in rounds costs more time and memory than once.
+        let has_view = self.is_head_view_expected();
         for mut cached in weaves {
             cached.merge_count = 0;
             let is_resolvable = !has_view && cached.weave.prepare_merge();

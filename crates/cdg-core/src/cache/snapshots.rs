@@ -98,6 +98,9 @@ impl<S: Source> Document<S> {
     /// Stores derived data as the snapshot `name`, which must be valid as a file name. The next
     /// redaction discards it.
     pub fn write_cached(&mut self, name: &str, mut bytes: Vec<u8>) -> Result<()> {
+        if self.has_doubtful_reads() {
+            return Ok(());
+        }
         bytes.extend((self.get_redaction_count() as u64).to_le_bytes());
         append_checksum(&mut bytes, 0);
         self.write_snapshots(vec![(name.to_owned(), vec![bytes.into()].into())])

@@ -227,12 +227,8 @@ impl<S: Source + Send> HeadViewBuilder<S> {
 
     /// Returns the key of the head of `main`. `cursor` is that of the chunks so far.
     pub fn create_key(&mut self, cursor: (u64, u64)) -> Result<HeadViewKey> {
-        Ok(HeadViewKey {
-            engine_version: ENGINE_VERSION,
-            cursor,
-            version: self.document.get_head(MAIN_BRANCH)?,
-            redaction_digest: compute_redaction_digest(&self.document.index),
-        })
+        let version = self.document.get_head(MAIN_BRANCH)?;
+        Ok(HeadViewKey::new(&self.document.index, cursor, version))
     }
 
     /// Returns `None` if `key` has deltas that the builder lacks, other redactions or another engine.

@@ -21,10 +21,27 @@ pub const ENGINE_VERSION: u32 = 1;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeadViewKey {
     pub engine_version: u32,
-    /// The offset and the hash of the prefix of the thread's log whose head of `main` is `version`.
+    /// The offset and the hash of a prefix of the thread's log that contains `version`.
     pub cursor: (u64, u64),
     pub version: Frontier,
     pub redaction_digest: [u8; 16],
+}
+
+impl HeadViewKey {
+    pub(super) fn new(index: &Index, cursor: (u64, u64), version: Frontier) -> Self {
+        Self {
+            engine_version: ENGINE_VERSION,
+            cursor,
+            version,
+            redaction_digest: compute_redaction_digest(index),
+        }
+    }
+
+    /// Returns whether the keys differ at most in their cursors.
+    pub fn has_same_files(&self, other: &Self) -> bool {
+        (self.engine_version, self.redaction_digest, &self.version)
+            == (other.engine_version, other.redaction_digest, &other.version)
+    }
 }
 
 pub(super) fn compute_redaction_digest(index: &Index) -> [u8; 16] {

@@ -1,4 +1,4 @@
-//! The head view that a document has accepted.
+//! The head views that a document has accepted.
 //!
 //! Invariant: each file view that a read has used stays in [`HeadViewUsage`] until the document's own
 //! merge has been compared with it.
@@ -26,38 +26,58 @@ pub struct HeadViewStatus {
     pub has_mismatch: bool,
 }
 
+#[derive(Clone)]
 pub(super) struct AcceptedView {
     pub(super) view: Arc<HeadView>,
     pub(super) files: FxHashMap<FileId, Arc<FileView>>,
     pub(super) redaction_count: usize,
 }
 
+impl AcceptedView {
+    pub(super) fn list_unconfirmed(&self) -> impl Iterator<Item = (&FileId, &Arc<FileView>)> {
+        self.files
+            .iter()
+            .filter(|(_, view)| view.needs_comparison())
+    }
+
+    fn count_used_files(&self) -> usize {
+        self.files.values().filter(|view| view.is_used()).count()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct HeadViewUsage {
-    pub(super) accepted: Option<AcceptedView>,
-    /// The used files of earlier views.
+    /// The view that reads may use.
+    pub(super) current: Option<AcceptedView>,
+    /// Earlier views that wait for a comparison.
+    retired: Vec<AcceptedView>,
+    /// The used files of the views that have been freed.
     released_file_count: usize,
     pub(super) has_mismatch: Arc<AtomicBool>,
-    /// The last offered view that was not accepted, and the document's delta count at that time.
-    pub(super) last_attempt: Option<(Arc<HeadView>, u64)>,
+    /// The last offered view, and the delta count at which it was found inapplicable, if it was.
+    pub(super) last_offer: Option<(Arc<HeadView>, Option<u64>)>,
 }
 
 impl HeadViewUsage {
+    pub(super) fn list_views(&self) -> impl Iterator<Item = &AcceptedView> {
+        self.retired.iter().chain(&self.current)
+    }
+
     pub(super) fn count_used_files(&self) -> usize {
-        let files = (self.accepted.iter()).flat_map(|accepted| accepted.files.values());
-        self.released_file_count + files.filter(|view| view.is_used()).count()
+        let counts = self.list_views().map(AcceptedView::count_used_files);
+        self.released_file_count + counts.sum::<usize>()
     }
 
-    /// Frees the accepted view, unless it waits for a comparison.
-    pub(super) fn release_view(&mut self) {
-        if self.accepted.is_some() && self.list_unconfirmed().next().is_none() {
-            (self.released_file_count, self.accepted) = (self.count_used_files(), None);
+    pub(super) fn count_unconfirmed_files(&self) -> usize {
+        (self.list_views().flat_map(AcceptedView::list_unconfirmed)).count()
+    }
+
+    /// Ends the use of the current view, and frees the views that wait for no comparison.
+    pub(super) fn retire_view(&mut self) {
+        self.retired.extend(self.current.take());
+        let is_confirmed = |view: &mut AcceptedView| view.list_unconfirmed().next().is_none();
+        for view in self.retired.extract_if(.., is_confirmed) {
+            self.released_file_count += view.count_used_files();
         }
-        self.last_attempt = None;
-    }
-
-    pub(super) fn list_unconfirmed(&self) -> impl Iterator<Item = (&FileId, &Arc<FileView>)> {
-        let files = self.accepted.iter().flat_map(|accepted| &accepted.files);
-        files.filter(|(_, view)| view.needs_comparison())
     }
 }

@@ -13,6 +13,9 @@ use crate::tree::FileState;
 use crate::unit::{OffsetCache, OffsetMap};
 use crate::{Document, FileEntry, Result, Source, Unit};
 
+/// A read of fewer files ends before a head view could arrive.
+const MIN_BULK_READ_FILE_COUNT: usize = 16;
+
 /// One text file at one version. Offsets count Unicode scalar values.
 ///
 /// A method fails if it finds the file's snapshot damaged. Return that error to the document, which
@@ -162,6 +165,9 @@ impl<S: Source> Document<S> {
         read: impl Fn(&mut FileReader<'_>) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let clock = self.check_out(version)?;
+        if paths.len() >= MIN_BULK_READ_FILE_COUNT {
+            self.request_head_view(version);
+        }
         let states = paths.iter().map(|path| self.tree.get_text_file(path));
         self.map_text_files(states.collect::<Result<_>>()?, clock, read)
     }
@@ -208,6 +214,7 @@ impl<S: Source> Document<S> {
         read: impl Fn(&mut FileReader<'_>) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let clock = self.check_out(version)?;
+        self.request_head_view(version);
         self.map_text_files(self.tree.list_states(), clock, read)
     }
 

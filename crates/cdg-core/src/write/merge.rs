@@ -87,7 +87,8 @@ impl<S: Source> Transaction<'_, S> {
             return Err(Error::MergeAfterWrite);
         }
         self.tree_status = TreeStatus::Unloaded;
-        self.document.check_merge(target, source, git_bases)
+        (self.document)
+            .run_without_head_view(|document| document.check_merge(target, source, git_bases))
     }
 
     /// A merge that changes the file tree takes an actor of its own.

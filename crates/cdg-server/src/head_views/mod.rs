@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_client::sync::head_views::protocol::{
-    CatchUp, HeadViewRequest, Merger, Operation, PAGE_BYTES,
+    CatchUp, HeadViewRequest, Merger, MergerState, Operation, PAGE_BYTES,
 };
 use cdg_host::read_end_offset;
 use cdg_wire::{AccessRole, Identity, Refusal, ThreadName, get_thread_shard};
@@ -28,6 +28,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::site_cache::SiteViewCache;
 use self::thread_state::{ThreadState, Views};
+use self::wire::ViewRequest;
 pub use self::worker::run_merger_worker;
 use crate::config::Config;
 use crate::counters::Counters;
@@ -36,11 +37,13 @@ use crate::refusal::create_retry_refusal;
 use crate::worker::{WorkerCommandFactory, remove_old_stores};
 
 const MAX_MERGER_COUNT: usize = 2;
+/// The requested views that wait for one merger. A further one replaces the oldest.
+const MAX_REQUEST_COUNT: usize = 16;
 const MAX_THREAD_COUNT: usize = 1024;
 /// A merger without requests for this long yields to that of another thread.
-const MIN_EVICTED_IDLE_TIME: Duration = Duration::from_secs(1);
+const MIN_EVICTED_IDLE_TIME: Duration = Duration::from_secs(3);
 /// The longest time for which a request waits for the merger.
-const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+const POLL_TIMEOUT: Duration = Duration::from_millis(150);
 /// Fewer deltas are live edits, which do not outdate a view.
 const MIN_BULK_DELTA_COUNT: u64 = 5_000;
 
@@ -55,6 +58,20 @@ pub(crate) struct HeadViewService {
 
 fn encode_json(response: impl Serialize) -> Bytes {
     (serde_json::to_vec(&response).expect("responses are serializable")).into()
+}
+
+/// Returns the encoded result of `get_state`. If `is_waiting`, it first waits while that is a merge.
+async fn wait_for_view(
+    state: &ThreadState,
+    is_waiting: bool,
+    get_state: impl Fn(&Views) -> MergerState,
+) -> Bytes {
+    let mut views = state.views.subscribe();
+    if is_waiting {
+        let has_ended = |views: &Views| get_state(views) != MergerState::Merging;
+        timeout(POLL_TIMEOUT, views.wait_for(has_ended)).await.ok();
+    }
+    encode_json(get_state(&views.borrow()))
 }
 
 impl HeadViewService {
@@ -96,28 +113,24 @@ impl HeadViewService {
             Operation::ListMergers => encode_json(self.list_mergers(&thread).await?),
             Operation::Poll {
                 catch_up,
-                known_state,
+                waits_for_view,
             } => {
-                let mut views = self
-                    .record_catch_up(&thread, catch_up)
-                    .await?
-                    .views
-                    .subscribe();
-                let has_changed = |views: &Views| known_state != Some(views.get_merger_state());
-                timeout(POLL_TIMEOUT, views.wait_for(has_changed))
-                    .await
-                    .ok();
-                encode_json(views.borrow().get_merger_state())
-            }
-            Operation::ComputeHash { catch_up, key } => {
                 let state = self.record_catch_up(&thread, catch_up).await?;
-                let mut views = state.views.subscribe();
-                if views.borrow().find_hash(&key).is_none() {
-                    state.request_view(&key);
-                    let has_view = |views: &Views| views.find_hash(&key).is_some();
-                    timeout(POLL_TIMEOUT, views.wait_for(has_view)).await.ok();
+                wait_for_view(&state, waits_for_view, Views::get_head_state).await
+            }
+            Operation::BuildView {
+                catch_up,
+                key,
+                has_cursor,
+                waits_for_view,
+            } => {
+                let state = self.record_catch_up(&thread, catch_up).await?;
+                let request = ViewRequest { key, has_cursor };
+                let get_state = |views: &Views| views.get_request_state(&request);
+                if get_state(&state.views.borrow()) == MergerState::Merging {
+                    state.request_view(&request);
                 }
-                encode_json(views.borrow().find_hash(&key))
+                wait_for_view(&state, waits_for_view, get_state).await
             }
             Operation::Read { hash, offset } => {
                 let state = self.threads.lock().get(&thread).cloned();

@@ -12,14 +12,14 @@ use cdg_core::HeadViewKey;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::MIN_BULK_DELTA_COUNT;
-use super::wire::{Input, Output};
+use super::wire::{Input, Output, ViewRequest};
+use super::{MAX_REQUEST_COUNT, MIN_BULK_DELTA_COUNT};
 
 /// A catch-up counts for this long after its last request, and a merger runs for as long.
 const DEMAND_LIFETIME: Duration = Duration::from_secs(15);
 const MAX_CATCH_UP_COUNT: usize = 4096;
 /// Replicas may still be reading earlier views.
-const MAX_VIEW_COUNT: usize = 4;
+const MAX_VIEW_COUNT: usize = 32;
 /// A thread whose merger has failed gets no other for this long.
 const RESTART_DELAY: Duration = Duration::from_secs(60);
 
@@ -28,32 +28,44 @@ pub(super) struct Views {
     is_running: bool,
     /// The end of the log that the merger has been sent.
     log_offset: u64,
-    head: Option<ViewSummary>,
-    /// Newest last. A key that does not fit the log has no view.
-    recent: VecDeque<(HeadViewKey, Option<(ViewHash, Bytes)>)>,
+    head: Option<(ViewSummary, Bytes)>,
+    /// The views of the latest keys, oldest first. A key that does not fit the log has none.
+    recent: VecDeque<(HeadViewKey, Option<(ViewSummary, Bytes)>)>,
 }
 
 impl Views {
-    pub fn get_merger_state(&self) -> MergerState {
+    pub fn get_head_state(&self) -> MergerState {
         match &self.head {
             _ if !self.is_running => MergerState::Idle,
-            Some(head) if self.log_offset < head.key.cursor.0 + MIN_BULK_DELTA_COUNT => {
+            Some((head, _)) if self.log_offset < head.key.cursor.0 + MIN_BULK_DELTA_COUNT => {
                 MergerState::Ready(head.clone())
             }
             _ => MergerState::Merging,
         }
     }
 
-    pub fn find_hash(&self, key: &HeadViewKey) -> Option<ViewHash> {
-        let mut views = self.recent.iter().filter(|(other, _)| other == key);
-        views.find_map(|(_, view)| Some(view.as_ref()?.0))
+    pub fn get_request_state(&self, request: &ViewRequest) -> MergerState {
+        match self.recent.iter().find(|(key, _)| request.accepts_key(key)) {
+            Some((_, Some((summary, _)))) => MergerState::Ready(summary.clone()),
+            None if self.is_running => MergerState::Merging,
+            _ => MergerState::Idle,
+        }
     }
 
     pub fn find_view(&self, hash: &ViewHash) -> Option<Bytes> {
-        let mut views = self.recent.iter().filter_map(|(_, view)| view.as_ref());
-        views
-            .find(|view| view.0 == *hash)
-            .map(|view| view.1.clone())
+        let mut views = (self.recent.iter().flat_map(|(_, view)| view)).chain(&self.head);
+        Some(views.find(|(summary, _)| summary.hash == *hash)?.1.clone())
+    }
+
+    fn add_view(&mut self, key: HeadViewKey, view: Option<(ViewSummary, Bytes)>) {
+        self.recent.push_back((key, view));
+        let count_bytes = |views: &Self| {
+            let views = views.recent.iter().flat_map(|(_, view)| view);
+            views.map(|(_, bytes)| bytes.len()).sum::<usize>()
+        };
+        while self.recent.len() > MAX_VIEW_COUNT || count_bytes(self) > 2 * MAX_VIEW_BYTES {
+            self.recent.pop_front();
+        }
     }
 }
 
@@ -63,7 +75,7 @@ struct Demand {
     request_time: Option<Instant>,
     /// `Some` while a merger runs, and has not been asked to stop.
     inputs: Option<SyncSender<Input>>,
-    requested_keys: VecDeque<HeadViewKey>,
+    requests: VecDeque<ViewRequest>,
     restart_time: Option<Instant>,
 }
 
@@ -153,7 +165,7 @@ impl ThreadState {
         let demand = &mut *self.demand.lock();
         demand.restart_time =
             (has_failed && demand.inputs.is_some()).then(|| Instant::now() + RESTART_DELAY);
-        (demand.inputs, demand.requested_keys) = (None, VecDeque::new());
+        (demand.inputs, demand.requests) = (None, VecDeque::new());
         self.views.send_replace(Views::default());
     }
 
@@ -164,36 +176,30 @@ impl ThreadState {
         });
     }
 
-    /// Makes the merger build the view of `key`, once for all replicas.
-    pub fn request_view(&self, key: &HeadViewKey) {
+    /// Passes `request` to the merger, once for all replicas.
+    pub fn request_view(&self, request: &ViewRequest) {
         let demand = &mut *self.demand.lock();
-        if !demand.requested_keys.contains(key)
-            && (demand.inputs.as_ref())
-                .is_some_and(|inputs| inputs.try_send(Input::BuildView(key.clone())).is_ok())
-        {
-            demand.requested_keys.push_front(key.clone());
-            demand.requested_keys.truncate(MAX_VIEW_COUNT);
+        let send_request =
+            |inputs: &SyncSender<_>| inputs.try_send(Input::BuildView(request.clone())).is_ok();
+        if !demand.requests.contains(request) && demand.inputs.as_ref().is_some_and(send_request) {
+            demand.requests.push_front(request.clone());
+            demand.requests.truncate(MAX_REQUEST_COUNT);
         }
     }
 
     pub fn publish_view(&self, Output { key, view, is_head }: Output) {
-        let view = view.filter(|bytes| bytes.len() <= MAX_VIEW_BYTES);
-        let view = view.map(|bytes| (compute_view_hash(&bytes), bytes));
-        let head = (view.as_ref().filter(|_| is_head))
-            .map(|(hash, bytes)| ViewSummary::new(key.clone(), *hash, bytes));
+        let view = view
+            .filter(|bytes| bytes.len() <= MAX_VIEW_BYTES)
+            .map(|bytes| {
+                let summary = ViewSummary::new(key.clone(), compute_view_hash(&bytes), &bytes);
+                (summary, bytes)
+            });
         self.views.send_modify(|views| {
             if is_head {
-                views.head = head;
+                views.head.clone_from(&view);
             }
-            views.recent.retain(|(other, _)| *other != key);
-            views.recent.push_back((key, view));
-            if views.recent.len() > MAX_VIEW_COUNT {
-                let is_head = |(key, _): &(HeadViewKey, _)| {
-                    views.head.as_ref().is_some_and(|head| head.key == *key)
-                };
-                let index = usize::from(views.recent.front().is_some_and(is_head));
-                views.recent.remove(index);
-            }
+            views.add_view(key.clone(), view);
         });
+        (self.demand.lock().requests).retain(|request| !request.accepts_key(&key));
     }
 }

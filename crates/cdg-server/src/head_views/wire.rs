@@ -17,6 +17,19 @@ use serde::{Deserialize, Serialize};
 /// Above a page of the log that ends with the largest chunk.
 const MAX_MESSAGE_BYTES: usize = 128 << 20;
 
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ViewRequest {
+    pub key: HeadViewKey,
+    /// Otherwise the merger replaces the key's cursor by its own.
+    pub has_cursor: bool,
+}
+
+impl ViewRequest {
+    pub fn accepts_key(&self, key: &HeadViewKey) -> bool {
+        self.key.has_same_files(key) && (!self.has_cursor || self.key.cursor == key.cursor)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum Input {
     /// The next files parts of the log, and the cursor after them.
@@ -27,8 +40,7 @@ pub(super) enum Input {
     },
     /// A replica is about to upload this delta.
     ExpectDelta(DeltaId),
-    /// Requests the view of another node's key.
-    BuildView(HeadViewKey),
+    BuildView(ViewRequest),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,7 +48,7 @@ pub(super) struct Output {
     pub key: HeadViewKey,
     /// `None` if the key does not fit the node's log.
     pub view: Option<Bytes>,
-    /// Whether the merger has chosen the key, as that of its head.
+    /// Whether the key is that of the merger's head.
     pub is_head: bool,
 }
 

@@ -13,8 +13,8 @@ use cdg_delta::{BlobId, Chunk};
 use cdg_graph::DeltaId;
 use cdg_wire::ThreadName;
 
-use super::MIN_BULK_DELTA_COUNT;
-use super::wire::{Input, Output, read_message, write_message};
+use super::wire::{Input, Output, ViewRequest, read_message, write_message};
+use super::{MAX_REQUEST_COUNT, MIN_BULK_DELTA_COUNT};
 use crate::worker::{WorkerSettings, read_settings};
 
 /// The node's threads then get 90% of any core that they need.
@@ -22,13 +22,12 @@ const NICE_INCREMENT: i32 = 10;
 /// The largest file limits what more threads could gain.
 const MAX_THREAD_COUNT: usize = 8;
 const MAX_QUEUED_INPUT_COUNT: usize = 8;
-const MAX_REQUESTED_KEY_COUNT: usize = 16;
 /// A view follows the last large upload by this long, or by the second if others have been announced.
 const QUIET_TIME: Duration = Duration::from_millis(20);
 const EXPECTED_UPLOAD_TIMEOUT: Duration = Duration::from_millis(500);
 /// The longest time for which large uploads defer a view.
 const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(4);
-/// The time between two views that differ only by live edits.
+/// The time between two views of the head that differ only by live edits, or that replicas do not read.
 const LIVE_INTERVAL: Duration = Duration::from_secs(1);
 const BLOB_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -68,7 +67,9 @@ struct Merger {
     cursor: (u64, u64),
     has_more: bool,
     expected_deltas: Vec<DeltaId>,
-    requested_keys: Vec<HeadViewKey>,
+    requests: Vec<ViewRequest>,
+    /// When a replica last needed another version than the head.
+    request_time: Option<Instant>,
     /// When the log last grew by [`MIN_BULK_DELTA_COUNT`], and its offset then.
     last_bulk: (Instant, u64),
     /// When the log first grew after the last look at its head.
@@ -92,7 +93,8 @@ pub fn run_merger_worker() -> io::Result<()> {
         cursor: (0, 0),
         has_more: true,
         expected_deltas: Vec::new(),
-        requested_keys: Vec::new(),
+        requests: Vec::new(),
+        request_time: None,
         last_bulk: (Instant::now(), 0),
         change_time: None,
         head_key: None,
@@ -148,11 +150,11 @@ impl Merger {
                     self.change_time.get_or_insert_with(Instant::now);
                 }
                 Input::ExpectDelta(id) => self.expected_deltas.push(id),
-                Input::BuildView(key) => {
-                    if self.requested_keys.len() == MAX_REQUESTED_KEY_COUNT {
-                        self.requested_keys.remove(0);
+                Input::BuildView(request) => {
+                    if self.requests.len() == MAX_REQUEST_COUNT {
+                        self.requests.remove(0);
                     }
-                    self.requested_keys.push(key);
+                    self.requests.push(request);
                 }
             }
         }
@@ -166,18 +168,51 @@ impl Merger {
         }
         self.expected_deltas
             .retain(|&id| !self.builder.contains_delta(id));
-        let (offset, _) = self.cursor;
-        for key in Vec::from_iter(
-            self.requested_keys
-                .extract_if(.., |key| key.cursor.0 <= offset),
-        ) {
-            self.send_view(key, false)?;
+        self.answer_next_request().map(drop)
+    }
+
+    /// Answers the oldest request whose deltas have arrived. Returns whether there was one.
+    fn answer_next_request(&mut self) -> io::Result<bool> {
+        let is_answerable = |ViewRequest { key, has_cursor }: &ViewRequest| {
+            (!has_cursor || key.cursor.0 <= self.cursor.0)
+                && key
+                    .version
+                    .iter()
+                    .all(|&id| self.builder.contains_delta(id))
+        };
+        let Some(request) = self
+            .requests
+            .iter()
+            .find(|request| is_answerable(request))
+            .cloned()
+        else {
+            return Ok(false);
+        };
+        let head_key = self
+            .builder
+            .create_key(self.cursor)
+            .map_err(io::Error::other)?;
+        if !head_key.has_same_files(&request.key) {
+            self.request_time = Some(Instant::now());
         }
-        Ok(())
+        let cursor = if request.has_cursor {
+            request.key.cursor
+        } else {
+            self.cursor
+        };
+        let key = HeadViewKey {
+            cursor,
+            ..request.key
+        };
+        let is_head = key == head_key;
+        self.send_view(key, is_head).map(|()| true)
     }
 
     /// Returns the time until the next call, if no input arrives.
     fn run_due_work(&mut self) -> io::Result<Duration> {
+        if self.answer_next_request()? {
+            return Ok(Duration::ZERO);
+        }
         let delay = self.get_build_time().map_or(Duration::MAX, |time| {
             time.saturating_duration_since(Instant::now())
         });
@@ -196,13 +231,12 @@ impl Merger {
 
     fn get_build_time(&self) -> Option<Instant> {
         let change_time = self.change_time.filter(|_| !self.has_more)?;
-        Some(
-            match (self.has_bulk_since_view(), self.expected_deltas.is_empty()) {
-                (false, _) => change_time + LIVE_INTERVAL,
-                (true, true) => self.last_bulk.0 + QUIET_TIME,
-                (true, false) => self.last_bulk.0 + EXPECTED_UPLOAD_TIMEOUT,
-            },
-        )
+        let time = match (self.has_bulk_since_view(), self.expected_deltas.is_empty()) {
+            (false, _) => change_time + LIVE_INTERVAL,
+            (true, true) => self.last_bulk.0 + QUIET_TIME,
+            (true, false) => self.last_bulk.0 + EXPECTED_UPLOAD_TIMEOUT,
+        };
+        Some(time.max(self.request_time.map_or(time, |time| time + LIVE_INTERVAL)))
     }
 
     fn build_head_view(&mut self) -> io::Result<()> {
@@ -211,17 +245,22 @@ impl Merger {
             .builder
             .create_key(self.cursor)
             .map_err(io::Error::other)?;
-        let has_same_files = |last: &HeadViewKey| {
-            (&last.version, last.redaction_digest) == (&key.version, key.redaction_digest)
-        };
-        if self.has_bulk_since_view() || !self.head_key.as_ref().is_some_and(has_same_files) {
-            self.head_key = Some(key.clone());
+        if self.has_bulk_since_view()
+            || !self
+                .head_key
+                .as_ref()
+                .is_some_and(|last| last.has_same_files(&key))
+        {
             self.send_view(key, true)?;
         }
         Ok(())
     }
 
     fn send_view(&mut self, key: HeadViewKey, is_head: bool) -> io::Result<()> {
+        self.requests.retain(|request| !request.accepts_key(&key));
+        if is_head {
+            self.head_key = Some(key.clone());
+        }
         let view = self.builder.build_view(&key).map_err(io::Error::other)?;
         let view = view.map(|view| view.encode());
         write_message(&mut io::stdout().lock(), &Output { key, view, is_head })

@@ -11,7 +11,7 @@ use cdg_client::sync::head_views::protocol::{
 };
 use cdg_client::sync::{RequestClient, ServerConfig, SyncDriver, SyncError, Until};
 use cdg_client::{Replica, Store};
-use cdg_core::{BlameSpan, HeadView, HeadViewStatus, Options, Redaction, Unit};
+use cdg_core::{BlameSpan, HeadView, HeadViewStatus, Options, Redaction, Source, Unit};
 use cdg_delta::{FileMode, Role, TextRange};
 use cdg_testkit::{CacheProcess, Cluster, DEFAULT_TIMEOUT, Endpoint, Signal, wait_until};
 use cdg_wire::negotiation::{GREETING, GREETING_REPLY};
@@ -265,7 +265,7 @@ impl MockNodes {
                 (mergers.iter_mut()).for_each(|merger| merger.address = Some(self.address.clone()));
                 json!(mergers)
             }
-            Operation::Poll { .. } if is_lying => {
+            Operation::Poll { .. } | Operation::BuildView { .. } if is_lying => {
                 let mut state = serde_json::from_slice(&response).unwrap();
                 if let MergerState::Ready(summary) = &mut state {
                     let (hash, byte_count) = self.alter_view(node_id, summary.hash)?;
@@ -274,10 +274,6 @@ impl MockNodes {
                     }
                 }
                 json!(state)
-            }
-            Operation::ComputeHash { .. } if is_lying => {
-                let hash: Option<ViewHash> = serde_json::from_slice(&response).unwrap();
-                json!(hash.and_then(|hash| Some(self.alter_view(node_id, hash)?.0)))
             }
             _ => return Some(response),
         };
@@ -311,6 +307,45 @@ fn a_replica_reads_and_edits_through_a_view_and_then_confirms_it() {
     reader.driver.sync(DEFAULT_TIMEOUT).unwrap();
     writer.driver.sync(DEFAULT_TIMEOUT).unwrap();
     assert!(reader.read_file() == edited && writer.read_file() == edited);
+}
+
+#[test]
+fn a_read_of_all_files_gets_the_view_of_its_own_version() {
+    let cluster = lower_threshold(start_cluster());
+    let endpoint = cluster.get_endpoint();
+    let mut writer = upload_forks(&endpoint);
+    let base = writer.replica.get_head().unwrap()[0];
+    let mut read_later_version = || {
+        let mut reader = LibraryClient::sync_with_view(&endpoint);
+        writer.replica.rotate_actor();
+        let edit_file = |transaction: &mut cdg_client::Transaction| {
+            transaction.edit_file(PATH, &[(0, 5, "concurrent")], Unit::Scalar)
+        };
+        writer.replica.write_at(Some(&[base]), edit_file).unwrap();
+        writer.driver.sync(DEFAULT_TIMEOUT).unwrap();
+        reader.driver.sync(DEFAULT_TIMEOUT).unwrap();
+        let head = reader.replica.get_head().unwrap();
+        let document = reader.replica.get_document();
+        // It stands for the time that the small files take.
+        document.map_files(&head, |_| Ok(())).unwrap();
+        let has_view = || {
+            document
+                .get_source()
+                .get_head_view()
+                .filter(|view| view.key.version == head)
+        };
+        wait_until("the view arrives", ATTEMPT_TIMEOUT, has_view).ok()?;
+        assert!(reader.read_file() == writer.read_file());
+        Some(reader)
+    };
+    let mut reader = wait_until(
+        "a read gets its view",
+        DEFAULT_TIMEOUT,
+        &mut read_later_version,
+    )
+    .unwrap();
+    let status = reader.replica.confirm_head_view().unwrap();
+    assert_eq!((status.used_file_count, status.has_mismatch), (1, false));
 }
 
 #[test]
@@ -467,7 +502,7 @@ fn one_node_offers_no_view_and_a_small_catch_up_starts_no_merger() {
         };
         let poll = Operation::Poll {
             catch_up,
-            known_state: None,
+            waits_for_view: false,
         };
         serde_json::from_slice::<MergerState>(&send_operation(&endpoint, Some(1), poll).unwrap())
             .unwrap()

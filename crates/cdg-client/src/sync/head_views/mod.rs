@@ -20,6 +20,8 @@ const MIN_BACKLOG_DELTA_COUNT: u64 = 10_000;
 /// Fewer downloaded deltas within [`DOWNLOAD_WINDOW`] are merged in a few milliseconds.
 const MIN_DOWNLOAD_DELTA_COUNT: u64 = 50_000;
 const DOWNLOAD_WINDOW: Duration = Duration::from_secs(5);
+/// A replica that stays connected to a busy thread merges it piece by piece.
+const RESTART_DELAY: Duration = Duration::from_secs(60);
 
 /// `None` once the driver has stopped, so that a fetch in progress does not keep the store open.
 type SharedStore = Arc<Mutex<Option<Store>>>;
@@ -30,6 +32,8 @@ pub(super) struct HeadViewTrigger {
     store: SharedStore,
     fetcher: Option<JoinHandle<()>>,
     has_new_connection: bool,
+    /// Before this time, only a new connection starts another fetcher.
+    restart_time: Instant,
     /// The driver's count of downloaded deltas at the start of the window, and at the last call.
     window_start: (Instant, u64),
     downloaded_count: u64,
@@ -42,13 +46,14 @@ impl HeadViewTrigger {
             store: Arc::new(store.into()),
             fetcher: None,
             has_new_connection: false,
+            restart_time: Instant::now(),
             window_start: (Instant::now(), 0),
             downloaded_count: 0,
         }
     }
 
     pub fn handle_connected(&mut self) {
-        self.has_new_connection = true;
+        (self.has_new_connection, self.restart_time) = (true, Instant::now());
     }
 
     /// Takes the driver's count of downloaded deltas.
@@ -62,7 +67,8 @@ impl HeadViewTrigger {
         if is_large_download {
             self.window_start.1 = downloaded_count;
         }
-        if (std::mem::take(&mut self.has_new_connection) || is_large_download)
+        if (std::mem::take(&mut self.has_new_connection)
+            || is_large_download && Instant::now() >= self.restart_time)
             && self.fetcher.as_ref().is_none_or(JoinHandle::is_finished)
             && let Err(error) = self.start_fetcher(new_count)
         {
@@ -92,6 +98,7 @@ impl HeadViewTrigger {
                 .map(|(actor, state)| DeltaId::new(actor, state.length - 1)),
         };
         let fetcher = Fetcher::new(self.config.clone(), &store, self.store.clone(), catch_up);
+        self.restart_time = Instant::now() + RESTART_DELAY;
         let thread = Builder::new().name("cdg-head-view".into());
         self.fetcher = thread.spawn(move || fetcher.run()).ok();
         Ok(())

@@ -26,13 +26,18 @@ pub struct HeadViewRequest {
 pub enum Operation {
     /// Returns the [`Merger`]s of the thread: two, or none.
     ListMergers,
-    /// Returns the [`MergerState`], as soon as it differs from `known_state`, or after a short time.
+    /// Returns the [`MergerState`]. With `waits_for_view`, it waits a short time for a view.
     Poll {
         catch_up: CatchUp,
-        known_state: Option<MergerState>,
+        waits_for_view: bool,
     },
-    /// Returns the hash of the node's own view for `key`, or `null` if it has none after a short time.
-    ComputeHash { catch_up: CatchUp, key: HeadViewKey },
+    /// Returns the [`MergerState`] for `key`. Without `has_cursor`, the node chooses the key's cursor.
+    BuildView {
+        catch_up: CatchUp,
+        key: HeadViewKey,
+        has_cursor: bool,
+        waits_for_view: bool,
+    },
     /// Returns a page of the view itself.
     Read { hash: ViewHash, offset: usize },
     /// Says that the view with `hash` differs from the replica's merge or, without `is_merged`, from

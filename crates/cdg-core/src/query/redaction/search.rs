@@ -26,6 +26,14 @@ impl<S: Source> Document<S> {
         text: &str,
         skipped_blobs: &SearchedBlobs,
     ) -> Result<Occurrences> {
+        self.run_without_head_view(|document| document.find_occurrences(text, skipped_blobs))
+    }
+
+    fn find_occurrences(
+        &mut self,
+        text: &str,
+        skipped_blobs: &SearchedBlobs,
+    ) -> Result<Occurrences> {
         let mut occurrences = Occurrences::default();
         if text.is_empty() {
             return Ok(occurrences);
