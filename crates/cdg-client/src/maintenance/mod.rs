@@ -27,6 +27,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_BULK_READ_TIME: Duration = Duration::from_millis(500);
 /// While requests arrive, saving a snapshot is followed by a pause this many times as long.
 const SNAPSHOT_BACKOFF_FACTOR: u32 = 10;
+/// The requests that follow a read through a head view get this long before its merges delay them.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(500);
 /// The delay after a failure, such as a full disk.
 const RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A store is quiescent when it has not changed for this long.
@@ -48,6 +50,8 @@ pub struct Maintenance {
     has_read_download: bool,
     step_end_time: Instant,
     has_merges_to_prepare: bool,
+    /// When the merge of the files that were read through a head view starts, if there are any.
+    confirmation_time: Option<Instant>,
     /// `downloaded_count` when the last pass over all files started.
     covered_download_count: u64,
     /// The deadline of a requested pass that has not started yet.
@@ -69,6 +73,7 @@ impl Default for Maintenance {
             has_read_download: false,
             step_end_time: now,
             has_merges_to_prepare: false,
+            confirmation_time: None,
             covered_download_count: 0,
             requested_deadline: None,
             hashed_delta_count: 0,
@@ -90,13 +95,14 @@ impl Maintenance {
             tracing::warn!(%error, "background work on the store failed");
             (self.next_check_time, self.has_merges_to_prepare) =
                 (Instant::now() + RETRY_DELAY, false);
+            self.confirmation_time = self.confirmation_time.map(|_| self.next_check_time);
         }
         self.step_end_time = Instant::now();
         if self.has_merges_to_prepare {
             Duration::ZERO
         } else if self.is_request_pending() {
             WORKER_POLL_INTERVAL
-        } else if self.is_downloading() {
+        } else if self.is_downloading() || self.confirmation_time.is_some() {
             DOWNLOAD_POLL_INTERVAL
         } else {
             (self.next_check_time).saturating_duration_since(Instant::now())
@@ -163,8 +169,14 @@ impl Maintenance {
                     now + duration.saturating_sub(CHECK_INTERVAL) * HASH_BACKOFF_FACTOR;
             }
         }
-        if replica.confirm_next_file_view()? {
-            self.has_merges_to_prepare = true;
+        if replica.get_head_view_status().unconfirmed_file_count == 0 {
+            self.confirmation_time = None;
+        } else {
+            self.confirmation_time
+                .get_or_insert(now + CONFIRMATION_DELAY);
+        }
+        if let Some(time) = self.confirmation_time {
+            self.has_merges_to_prepare = now >= time && replica.confirm_next_file_view()?;
         } else if let Some(deadline) = self.requested_deadline.take_if(|_| self.worker.is_none()) {
             self.has_merges_to_prepare = false;
             self.start_snapshot_pass(replica, Job::RequestedSnapshots(deadline))?;

@@ -108,11 +108,12 @@ impl<S: Source> Document<S> {
         Ok(())
     }
 
-    /// As [`Self::confirm_head_view`], for the smallest file. Returns whether there was one.
+    /// As [`Self::confirm_head_view`], for the largest file, whose memory the others then reuse. Returns
+    /// whether there was one.
     pub fn confirm_next_file_view(&mut self) -> Result<bool> {
         let files = (self.head_view.list_views())
             .flat_map(|view| view.list_unconfirmed().map(move |file| (view, file)));
-        let Some((view, (&file, _))) = files.min_by_key(|(_, (_, view))| view.get_byte_count())
+        let Some((view, (&file, _))) = files.max_by_key(|(_, (_, view))| view.get_byte_count())
         else {
             return Ok(false);
         };
