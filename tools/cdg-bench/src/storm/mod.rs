@@ -60,6 +60,9 @@ pub struct Arguments {
     /// Run only the first N replicas, and upload the others' deltas before the start
     #[arg(long, conflicts_with_all = ["range", "shared_prefix"])]
     processes: Option<NonZeroUsize>,
+    /// Start those replicas as new sandboxes: with empty stores, one merging thread and no deltas of their own
+    #[arg(long, requires = "processes", conflicts_with_all = ["watch", "arrival_s"])]
+    empty_stores: bool,
     /// Connect at this Unix time, in seconds [default: once all replicas on all machines are prepared]
     #[arg(long)]
     start_at: Option<u64>,
@@ -128,7 +131,12 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     )?;
     let ((mut workers, pids), preparation_ms) =
         measure_time(|| start_replicas(arguments, &target, &thread, &input, range.clone()))?;
-    upload_backlogs(&target, &thread, &input, process_count..replica_count)?;
+    let first_uploaded = if arguments.empty_stores {
+        0
+    } else {
+        process_count
+    };
+    upload_backlogs(&target, &thread, &input, first_uploaded..replica_count)?;
 
     let start_at = match (arguments.start_at, &arguments.range) {
         (None, Some(range)) => Some(barrier::wait_for_machines(
@@ -218,13 +226,18 @@ fn start_replicas(
 ) -> Result<(Vec<Worker>, Vec<u32>)> {
     let template = target.scratch.join(TEMPLATE_DIRECTORY);
     prepare_template(target, thread, input, range.start == 0)?;
-    let thread_count = (get_core_count() / range.len()).max(1);
+    let thread_count = match arguments.empty_stores {
+        true => 1,
+        false => (get_core_count() / range.len()).max(1),
+    };
     let find_program = || arguments.target.program.find_cdg_program();
     let prepare_store = |indexes: &[usize]| {
         let directory = target.scratch.join(format!("replica-{}", indexes[0]));
         let save = |store: &Path| save_backlogs(store, thread, input, indexes);
         if arguments.watch {
             watch_client::prepare_directory(&find_program()?, target, thread, &directory, save)?;
+        } else if arguments.empty_stores {
+            cdg_client::Store::open(&directory, thread)?;
         } else {
             copy_directory(&template, &directory)?;
             save(&directory)?;
