@@ -164,6 +164,7 @@ impl Cache {
             connection_count: self.connections.len() as u64,
             stored_bytes: self.store.get_byte_count() as u64,
             pending_block_count: self.pending.len() as u64,
+            request_count: self.request_count as u64,
             ..self.metrics.clone()
         }
     }

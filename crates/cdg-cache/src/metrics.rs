@@ -2,12 +2,13 @@
 
 use std::fmt::Write;
 
-/// The first three fields are gauges. The others count since the cache started.
+/// The first four fields are gauges. The others count since the cache started.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CacheMetrics {
     pub connection_count: u64,
     pub stored_bytes: u64,
     pub pending_block_count: u64,
+    pub request_count: u64,
     pub bytes_from_replicas: u64,
     pub bytes_from_peers: u64,
     pub bytes_to_replicas: u64,
@@ -33,6 +34,7 @@ impl CacheMetrics {
                 "Blocks that clients wait for",
                 self.pending_block_count,
             ),
+            ("requests", "Unanswered requests", self.request_count),
             (
                 "from_replicas_bytes_total",
                 "Bytes that replicas fetched from a node",

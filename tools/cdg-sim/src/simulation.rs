@@ -115,10 +115,6 @@ fn simulate_seed(seed: u64) -> Result<SeedReport, Violation> {
             sum_cache_metric(|cache| cache.bytes_to_replicas),
         ),
         ("cache_probes", sum_cache_metric(|cache| cache.probe_count)),
-        (
-            "failed_cache_peers",
-            sum_cache_metric(|cache| cache.failed_peer_count),
-        ),
         ("simulated_seconds", cluster.get_time().as_secs()),
         (
             "acknowledged_deltas",

@@ -79,7 +79,7 @@ impl Distributor {
         let (thread, is_relayed) = (&threads[download.thread], download.credit.is_relayed());
         let source = &mut download.source;
         self.balancer.threads.insert(download.thread);
-        if source.has_failed {
+        if source.has_failed && !source.has_cache {
             return;
         }
         let route = &context.shards[thread.shard].route;

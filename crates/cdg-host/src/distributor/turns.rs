@@ -15,6 +15,8 @@ use crate::shard_host::{SessionKind, ThreadTable};
 const TURN_BYTES: usize = 256 << 10;
 /// The number of small turns, and of large ones, in one call of [`crate::Host::run_deferred_work`].
 const TURN_COUNT: usize = 8;
+/// With this many sessions, other clients of a cache probably need the same blocks.
+const MIN_SHARING_SESSION_COUNT: u64 = 16;
 
 /// How a session's turn ended.
 enum ScheduleOutcome {
@@ -56,13 +58,19 @@ impl DownloadContext<'_> {
             entry.chunk.byte_count as u64 + if is_sequential { later_bytes } else { 0 };
         // The thread's other sessions probably lack as much.
         let session_count = self.thread.sessions.len() as u64;
-        // Another node cannot skip the session's own uploads, so they must be a small share.
+        // A fetch cannot skip the session's own uploads, so they must be a small share, unless a cache
+        // gets them for many other sessions anyway.
+        let own_bytes =
+            match download.source.has_cache && session_count >= MIN_SHARING_SESSION_COUNT {
+                true => 0,
+                false => download.count_own_bytes(entry.start.offset) as u64,
+            };
         // A cache may have the download from an earlier session, or keep it for a later one.
         let copy_count = (session_count - 1).max(download.source.has_cache.into());
         let is_fan_out = is_sequential
             && byte_count >= self.config.min_delegated_bytes
             && byte_count * copy_count >= self.config.min_fan_out_bytes
-            && byte_count >= 4 * download.count_own_bytes(entry.start.offset) as u64;
+            && byte_count >= 4 * own_bytes;
         let is_large = byte_count * session_count >= self.config.min_bulk_bytes;
         (
             if is_large { priority } else { Priority::Small },
