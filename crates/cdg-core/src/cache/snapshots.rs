@@ -23,7 +23,7 @@ const CHUNK_RECORD_COUNT: u32 = 64;
 /// What a file is charged, in replayed deltas, for each chunk that it needs.
 const CHUNK_REPLAY_COST: u64 = 256;
 /// A snapshot gains too little for a cheaper file.
-const MIN_SNAPSHOT_COST: u64 = CHUNK_REPLAY_COST + 128;
+const MIN_SNAPSHOT_COST: u64 = CHUNK_REPLAY_COST + 32;
 /// The files without snapshots may have this many snapshot intervals of deltas together.
 const TOTAL_REPLAY_FACTOR: u64 = 512;
 
