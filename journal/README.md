@@ -12,6 +12,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Defining and finding conflicts](conflict-detection.md)
 - [What a document keeps in memory](document-caches.md)
 - [Chunks of format 2](format-2-chunks.md)
+- [External ID tables: shorter, but still in the files part](external-id-tables.md)
 - [Keystroke times in the files part](keystroke-times.md)
 - [Conflicts by line, and the three-way check](line-conflicts.md)
 - [The merge engine](merge-engine.md)
@@ -21,6 +22,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Reading forks without merging them](overlay.md)
 - [The index under the memory budget](paged-index.md)
 - [Text outside the pieces, and one memory budget](paged-text.md)
+- [What reading all files costs a replica](replica-read-cost.md)
 - [Reading a snapshot without loading it](reading-snapshots.md)
 - [The cost of each short run](short-runs.md)
 - [When snapshots are written](snapshot-scheduling.md)
@@ -45,6 +47,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Fleet traffic: CPU for each upload, failover and scale-out](fleet.md)
 - [Any node as an entry point](forwarding.md)
 - [The cost of a live upload](live-upload-cost.md)
+- [Encoding the backlog while offline](offline-backlogs.md)
 - [Recovery on slow disks](overload.md)
 - [Probes instead of timeouts](probes.md)
 - [Round trips and slow links](slow-links.md)

@@ -6,7 +6,7 @@ depend on the speed or load of the machine. With --control, a twentieth of the f
 """
 
 # /// cases
-# default = { duration_s = 25, needs = ["valgrind"], failure = 'got \d+ of \d+ instructions' }
+# default = { duration_s = 25, needs = ["valgrind"] }
 # ///
 
 import shutil

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use super::snapshot_names::SnapshotNames;
 use super::weave_cache::CachedWeave;
 use crate::index::{Index, RunKind, RunNumber};
-use crate::{Document, MAIN_BRANCH, Result, Source};
+use crate::{Document, Result, Source};
 
 /// Replaying this much inserted text costs about as much as replaying one more delta.
 const BYTES_PER_REPLAY_UNIT: usize = 256;
@@ -223,29 +223,22 @@ impl<S: Source> Document<S> {
             return Ok(false);
         }
         if cost < MIN_STEP_COST.min(self.options.snapshot_interval.max(1)) {
-            let has_resolved = !self.is_head_view_expected() && self.resolve_next_file();
-            if has_resolved && self.resolvable_files.is_empty() {
-                // A manifest may not have arrived yet.
-                self.get_head(MAIN_BRANCH)
-                    .and_then(|head| self.check_out(&head))
-                    .ok();
-            }
-            return Ok(has_resolved);
+            // Without a view, the merge needs the memory that earlier files would take.
+            return Ok(self.prepare_tree()
+                || match self.is_head_view_expected() {
+                    true => self.prepare_earlier_files()?,
+                    false => self.resolve_next_file(),
+                });
         }
+        self.idle_preparation.is_tree_stale = true;
         self.next_unprepared_run = end;
         // The base text may not have arrived yet. The read that needs the file reports any error.
-        let (file_count, snapshot_names) = (files.len(), self.list_snapshot_names(files.len()));
+        let snapshot_names = self.list_snapshot_names(files.len());
         let weaves = files
             .into_iter()
             .filter_map(|(file, splice)| self.take_edited_weave(file, splice, &snapshot_names));
         let mut weaves = Vec::from_iter(weaves);
-        let runs = weaves
-            .iter()
-            .zip(0..)
-            .flat_map(|(cached, index)| cached.list_missing_runs(&self.index, index));
-        let runs = runs.filter(|run| run.run < end).collect();
-        self.queue_runs(&mut weaves, runs, file_count)?;
-        self.loader.evict_chunks(0);
+        self.queue_prepared_runs(&mut weaves, end)?;
         // A view needs only queued runs, and resolving them in rounds costs more time and memory than once.
         let has_view = self.is_head_view_expected();
         for mut cached in weaves {
@@ -255,6 +248,22 @@ impl<S: Source> Document<S> {
             self.insert_weave(cached);
         }
         Ok(true)
+    }
+
+    /// Adds to `weaves` the runs before `end` that they lack. After an error they must be dropped.
+    pub(super) fn queue_prepared_runs(
+        &mut self,
+        weaves: &mut [Box<CachedWeave>],
+        end: RunNumber,
+    ) -> Result<()> {
+        let runs = weaves
+            .iter()
+            .zip(0..)
+            .flat_map(|(cached, index)| cached.list_missing_runs(&self.index, index));
+        let runs = runs.filter(|run| run.run < end).collect();
+        self.queue_runs(weaves, runs, weaves.len())?;
+        self.loader.evict_chunks(0);
+        Ok(())
     }
 
     /// Each round of resolution has a cost of its own, so it uses only the time in which no runs wait.

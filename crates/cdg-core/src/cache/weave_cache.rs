@@ -30,6 +30,10 @@ impl WeaveCache {
             .map(|cached| &**cached)
     }
 
+    pub fn contains(&self, file: FileId) -> bool {
+        self.pending.contains(file) || self.others.contains(file)
+    }
+
     pub fn remove(&mut self, file: FileId) -> Option<Box<CachedWeave>> {
         self.others
             .remove(file)

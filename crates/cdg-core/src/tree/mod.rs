@@ -279,7 +279,8 @@ impl Tree {
 
     /// Returns the states of the visible ones of `files`, sorted by path and without repeats.
     pub fn select_states(&self, files: impl Iterator<Item = FileId>) -> Vec<FileState> {
-        let mut states: Vec<_> = files.filter_map(|file| self.find_state(file)).collect();
+        let mut states = Vec::with_capacity(files.size_hint().0);
+        states.extend(files.filter_map(|file| self.find_state(file)));
         states.sort_by_cached_key(|state| state.entry.path.clone());
         states.dedup_by_key(|state| state.entry.file);
         states

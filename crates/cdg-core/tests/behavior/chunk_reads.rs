@@ -24,6 +24,10 @@ impl Source for CountingSource {
         self.source.read_blob(blob)
     }
 
+    fn is_head_view_expected(&self) -> bool {
+        true
+    }
+
     fn open_snapshot(&mut self, name: &str) -> Option<Box<dyn BlockSource>> {
         self.source.open_snapshot(name)
     }
@@ -126,6 +130,39 @@ fn the_state_hash_reads_the_transcript_in_one_pass() {
     });
     assert!(pass_count <= 2, "{pass_count} passes");
     assert_eq!(hash, fixture.document.compute_state_hash(&head).unwrap());
+}
+
+#[test]
+fn preparing_a_download_of_most_files_leaves_no_chunk_for_the_read() {
+    let (mut fixture, mut expected) = (Fixture::new(), Vec::new());
+    for indexes in [0..500, 500..2000] {
+        let paths = Vec::from_iter(indexes.map(|index| format!("{index:04}")));
+        let result = fixture.write(|transaction| {
+            (paths.iter()).try_for_each(|path| {
+                (transaction.create_file(path, path, FileMode::Regular)).map(drop)
+            })
+        });
+        result.unwrap();
+        expected.extend(paths);
+    }
+    let (head, source) = (fixture.get_head(), fixture.document.get_source());
+    let create_source = |source| CountingSource {
+        source,
+        read_count: 0,
+    };
+    let mut earlier = Document::new(source.clone(), Options::default());
+    earlier.ingest_chunk(&source.list_chunks()[0]).unwrap();
+    earlier.save_checkpoint(|_| [0; 32]).unwrap();
+    let stored = create_source(earlier.get_source().clone());
+    let mut document = Document::from_checkpoint(stored, Options::default(), |_| [0; 32]).unwrap();
+    for chunk in &source.list_chunks()[1..] {
+        document.ingest_chunk(chunk).unwrap();
+    }
+    while document.prepare_merges().unwrap() {}
+    document.get_source_mut().read_count = 0;
+    let texts = document.map_files(&head, |reader| reader.read_text());
+    assert!(texts.unwrap() == expected);
+    assert_eq!(document.get_source().read_count, 0);
 }
 
 #[test]

@@ -1,0 +1,27 @@
+# Encoding the backlog while offline
+
+**Problem.** A store joins its chunks only when that doubles them, so a backlog is several chunks of falling sizes. Its upload decoded and encoded all of them
+before the first byte left: 100 ms of CPU and 29 MB of new pages here, and about 2.5 times as long on the storm's machines.
+
+| Option | Outcome |
+| --- | --- |
+| Send the stored chunks | Not built. By the table in [format-2-chunks.md](format-2-chunks.md), chunks of about 1 MiB cost every replica 9 MB more |
+| Keep the backlog as one chunk at each seal | Not built. It is quadratic, and on the path of a save |
+| **Encode it when the process is idle and disconnected** | Chosen. Nobody waits, so it can use zstd level 19 |
+
+It runs after 2 s without a change, and again when the backlog has grown by a quarter, so the total work is five times that of the last encoding. The uploader sends a
+chunk unchanged if it has 2 MiB, or three quarters of the read. It does not run after an interrupted upload, because the host keeps pieces only for the same bytes.
+
+**A replica that connects as soon as its last save ends gains nothing,** so the storm has `--idle-s`, which defaults to 0.
+
+One run each of four replicas on a loaded machine:
+
+| | Before | `--idle-s 12` |
+| --- | --- | --- |
+| Bytes sent by the four | 2,309,066 | 2,195,162, which includes the [shorter ID tables](external-id-tables.md) |
+| Acknowledged, ms, median | 450 | 184 |
+| zstd compression on the sync thread, ms | 105 | 0 |
+
+Level 19 takes about 1.5 s of CPU for a backlog, at a low priority.
+
+The replacement is two edits of one commit. Release 0.3.1 indexes the chunks again only after an edit that changes their number, and two chunks can become two others.

@@ -1,0 +1,47 @@
+# What reading all files costs a replica
+
+**Problem.** A `mixed` replica used 5.5 s of CPU on the storm's machines, a quarter of it to zero new pages: about 2.6 ms for each MB. Its cold read decoded each chunk about
+three times, decoded the headers again each time, and failed to open 16,032 snapshots.
+
+**Method.** A store with the whole storm, read by a new process on one thread without huge pages, with the storm's digest checked. The machine's load was 50 to 140, so times
+differ by a quarter between runs; resident memory repeats within 5%. The shares of single changes are from `perf` call graphs.
+
+| Cold read of | Before: CPU ms, peak MiB | After |
+| --- | --- | --- |
+| All 16,213 files | 1,782 to 2,122; 243 to 253 | 1,408 to 1,508; 202 to 204 |
+| The 16,032 small files | 476 to 574; 163 | 328 to 384; 77 |
+
+## Each change's own gain
+
+| Change | Before | After |
+| --- | --- | --- |
+| One sweep over the chunks, which hands over a file after its last run: decoding for all files | 495 ms | 226 ms, with the next row |
+| The rows of a chunk's splices are kept from its ingestion: decoding headers for the small files | 99 ms | 38 ms, all in the history's chunks, which the index snapshot covers |
+| One listing of the snapshots instead of failed opens | 55 ms | Under 2 ms |
+| A read of more files than the cache holds drops the small weaves | 163 MiB | 77 MiB, with the sweep |
+| A transcript is verified and stored without joining it to its files part: `memmove` on the sync thread | 93 ms | 57 ms, with the framing changes of the same time |
+| Idle time during a download moves the tree, and with a head view queues the history's small files | 13 and 73 ms after the last files part | Not measured alone. A test shows that the read needs no chunk |
+
+`read_files` printed its result from a 118 MB spool file, and now prints it while it reads. JSON-RPC cannot retract a result, so a late error adds a second `result` of `null`. The
+other options were a line with the ID `null`, which the released Python client cannot dispatch, and a spool with direct I/O, on a disk that eight replicas share.
+
+## What did not pay
+
+- **No weaves for single-writer files.** The estimate was 250 ms. After the sweep, all merges of small files take 28 ms, because each reuses the memory of the last. Not built.
+- **Prefetching the leaves of a layer's view.** That function kept its 6.5% of the profile, so its cost is instructions, not cache misses.
+- **Not preparing small files** would save 85 MB of new pages, or 220 ms there, and add about as much decoding after the last files part. Not built.
+
+## What stands in the way
+
+With a head view, the path to *ready* is the index (200 ms here), one decompression (150), queuing (100) and reading with provenance (170). No function of the index has more than a
+quarter of it. The replica's own merge adds 1,170 ms: views of layers 300, writing blocks 230, selecting versions 190, resolving 160, planning 130, composing 110.
+
+## Old versions
+
+Files from 32 deltas on now get snapshots when small files have many deltas together, which passes `small_files_replay_history`. The storm's small files have about one delta each. For them half of
+the 330 ms is zstd, which runs on the reading thread, so **100 ms for all 16,000 is missed**. Packing them into snapshots would write their text a second time after each download. Not built.
+
+A first read without snapshots must still replay, so `first_read_replays_history` stays open: only snapshots from a node could close it.
+
+A live replica still grows by 26 to 37 bytes for each merging save. Moving the index's pages to a private file would return to the figures of [paged-index.md](paged-index.md), 152 and 213 MiB
+after 5M saves, which still miss 150 MiB, and would make a disk error abort the process again. Not built.
