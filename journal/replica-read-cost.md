@@ -20,6 +20,8 @@ differ by a quarter between runs; resident memory repeats within 5%. The shares 
 | One listing of the snapshots instead of failed opens | 55 ms | Under 2 ms |
 | A read of more files than the cache holds drops the small weaves | 163 MiB | 77 MiB, with the sweep |
 | A transcript is verified and stored without joining it to its files part: `memmove` on the sync thread | 93 ms | 57 ms, with the framing changes of the same time |
+| A step of preparation keeps the later runs that it has listed. Listing them in each step was quadratic while the download was ahead | Half of the steps' time | One listing for each commit of the download |
+| A read that drops small weaves ends the preparation of their runs. I first missed that it loaded them again after *ready* | 400 ms | 0 |
 | Idle time during a download moves the tree, and with a head view queues the history's small files | 13 and 73 ms after the last files part | Not measured alone. A test shows that the read needs no chunk |
 
 `read_files` printed its result from a 118 MB spool file, and now prints it while it reads. JSON-RPC cannot retract a result, so a late error adds a second `result` of `null`. The

@@ -7,7 +7,7 @@ use cdg_delta::{Chunk, FileId, GitRecord, Run, SeriesTable};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::cache::{ExternalIds, IdlePreparation, IndexPages, Loader, WeaveCache};
+use crate::cache::{ExternalIds, IndexPages, Loader, WeaveCache};
 use crate::head_view::HeadViewUsage;
 use crate::index::{Index, RunNumber};
 use crate::options::Options;
@@ -36,7 +36,6 @@ pub struct Document<S> {
     pub(crate) next_unprepared_run: RunNumber,
     /// The files whose queued runs [`Self::prepare_merges`] resolves when it has no other work.
     pub(crate) resolvable_files: BTreeSet<FileId>,
-    pub(crate) idle_preparation: IdlePreparation,
     /// Loaded on first use.
     pub(crate) external_ids: Option<ExternalIds>,
     /// The files whose next load ignores their snapshot.
@@ -60,7 +59,6 @@ impl<S: Source> Document<S> {
             head_view: HeadViewUsage::default(),
             next_unprepared_run: RunNumber::default(),
             resolvable_files: BTreeSet::new(),
-            idle_preparation: IdlePreparation::default(),
             external_ids: None,
             damaged_snapshots: FxHashSet::default(),
             foreign_erasure_count: 0,

@@ -97,10 +97,14 @@ fn encode_chunks(
 impl Store {
     /// Returns whether [`Self::encode_backlog`] has work.
     pub fn is_backlog_encoding_due(&self) -> Result<bool> {
-        // The host keeps the pieces of an interrupted upload only for the same bytes.
         Ok(self.lock_state()?.find_due_backlog().is_some()
             && !self.is_read_only()
-            && !self.get_directory().join(PARTIAL_UPLOAD_FILE).exists())
+            && !self.has_partial_upload())
+    }
+
+    /// The host keeps the pieces of an interrupted upload only for the same bytes.
+    fn has_partial_upload(&self) -> bool {
+        self.get_directory().join(PARTIAL_UPLOAD_FILE).exists()
     }
 
     /// Joins and compresses the unacknowledged deltas, if that is due. It takes seconds, and holds no lock
@@ -154,6 +158,7 @@ impl Store {
         ];
         let result = log.commit(|state, _| {
             let is_unchanged = state.redactions.get_count() == redactions.get_count()
+                && !self.has_partial_upload()
                 && state.chunks.get(indexes.clone()) == Some(&old_entries);
             Ok(is_unchanged.then(|| edits.clone()))
         });

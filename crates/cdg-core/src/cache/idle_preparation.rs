@@ -11,18 +11,10 @@ const STEP_FILE_COUNT: usize = 128;
 /// A file with more splices probably has a snapshot, or is not worth merging in advance.
 const MAX_SPLICE_COUNT: u64 = 32;
 
-#[derive(Default)]
-pub(crate) struct IdlePreparation {
-    /// Whether runs were prepared since the tree last moved to the head.
-    pub is_tree_stale: bool,
-    /// The index of the first file record that [`Document::prepare_earlier_files`] has not examined.
-    next_file_index: usize,
-}
-
 impl<S: Source> Document<S> {
     /// Moves the tree to the head of `main`, unless no runs were prepared since the last call.
     pub(super) fn prepare_tree(&mut self) -> bool {
-        let is_stale = std::mem::take(&mut self.idle_preparation.is_tree_stale);
+        let is_stale = std::mem::take(&mut self.weaves.is_tree_stale);
         if is_stale {
             // A manifest may not have arrived yet.
             (self
@@ -37,18 +29,18 @@ impl<S: Source> Document<S> {
     /// Returns whether any were left to examine.
     pub(super) fn prepare_earlier_files(&mut self) -> Result<bool> {
         let records = self.index.files.list_records();
-        let start = &mut self.idle_preparation.next_file_index;
+        let mut index = std::mem::take(&mut self.weaves.next_earlier_file);
         if self.weaves.pending.get_entry_count() < MIN_PREPARED_FILE_COUNT.max(records.len() / 2) {
-            *start = 0;
             return Ok(false);
         }
-        let examined = records[*start..].iter().inspect(|_| *start += 1);
+        let examined = records[index..].iter().inspect(|_| index += 1);
         let small_files = examined.filter(|record| {
             matches!(record.id, FileId::Created(_))
                 && (1..=MAX_SPLICE_COUNT).contains(&record.splice_count)
                 && !self.weaves.contains(record.id)
         });
         let files = Vec::from_iter(small_files.map(|record| record.id).take(STEP_FILE_COUNT));
+        self.weaves.next_earlier_file = index;
         if files.is_empty() {
             return Ok(false);
         }

@@ -24,7 +24,6 @@ pub(crate) use self::causes::CauseTable;
 pub use self::causes::OriginSpan;
 pub(crate) use self::chunks::ChunkPart;
 pub(crate) use self::external_ids::ExternalIds;
-pub(crate) use self::idle_preparation::IdlePreparation;
 pub(crate) use self::index_pages::{IndexPages, PageBlocks};
 pub(crate) use self::loader::Loader;
 use crate::Options;

@@ -9,7 +9,7 @@ use cdg_graph::{Clock, DeltaId};
 use rustc_hash::FxHashMap;
 
 use super::snapshot_names::SnapshotNames;
-use super::weave_cache::CachedWeave;
+use super::weave_cache::{CachedWeave, LaterRuns, MissingRun};
 use crate::index::{Index, RunKind, RunNumber};
 use crate::{Document, Result, Source};
 
@@ -28,21 +28,30 @@ const MIN_STREAMED_FILE_COUNT: usize = 64;
 /// The size of a queued run without its edits and its text.
 const RUN_OVERHEAD_BYTES: usize = 128;
 
-/// The deltas of a record that a weave lacks, which are a suffix.
-pub(super) struct MissingRun {
-    pub run: RunNumber,
-    pub weave_index: u32,
-    pub id: DeltaId,
-    pub end_sequence: u32,
-}
-
 impl CachedWeave {
-    /// Lists the splices that the weave lacks, on all branches.
-    fn list_missing_runs(
-        &self,
-        index: &Index,
-        weave_index: u32,
-    ) -> impl Iterator<Item = MissingRun> {
+    /// Returns the number of the file's splices in the index and in the weave.
+    fn get_delta_counts(&self, index: &Index) -> [u64; 2] {
+        let record = index.files.find_record(self.file);
+        [
+            record.map_or(0, |record| record.splice_count),
+            self.weave.get_delta_count(),
+        ]
+    }
+
+    /// As [`Self::list_missing_runs`], in descending order.
+    fn take_missing_runs(&mut self, index: &Index) -> Vec<MissingRun> {
+        match self.later_runs.take() {
+            Some(later) if later.counts == self.get_delta_counts(index) => later.runs,
+            _ => {
+                let mut runs = Vec::from_iter(self.list_missing_runs(index));
+                runs.sort_by_key(|run| std::cmp::Reverse(run.run));
+                runs
+            }
+        }
+    }
+
+    /// Lists the splices that the weave lacks, on all branches, with the weave index 0.
+    fn list_missing_runs(&self, index: &Index) -> impl Iterator<Item = MissingRun> {
         let record = index.files.find_record(self.file);
         let mut missing_count = match record {
             Some(record) if !self.has_unknown_deltas => record
@@ -63,7 +72,7 @@ impl CachedWeave {
             let remaining_count = missing_count.wrapping_sub((end_sequence - id.sequence).into());
             (std::mem::replace(&mut missing_count, remaining_count) != 0).then_some(MissingRun {
                 run,
-                weave_index,
+                weave_index: 0,
                 id,
                 end_sequence,
             })
@@ -80,8 +89,8 @@ impl CachedWeave {
         let Some(&new_clock) = clocks.iter().rfind(|&&clock| clock != self.last_clock) else {
             return Vec::new();
         };
-        self.last_clock = new_clock;
-        let mut missing = Vec::from_iter(self.list_missing_runs(index, 0));
+        (self.last_clock, self.later_runs) = (new_clock, None);
+        let mut missing = Vec::from_iter(self.list_missing_runs(index));
         let missing_count = missing.len();
         // Reading the past, or another branch, must not pay for the runs outside its version.
         if self.deferral_count < MAX_DEFERRAL_COUNT
@@ -230,7 +239,7 @@ impl<S: Source> Document<S> {
                     false => self.resolve_next_file(),
                 });
         }
-        self.idle_preparation.is_tree_stale = true;
+        self.weaves.is_tree_stale = true;
         self.next_unprepared_run = end;
         // The base text may not have arrived yet. The read that needs the file reports any error.
         let snapshot_names = self.list_snapshot_names(files.len());
@@ -256,12 +265,19 @@ impl<S: Source> Document<S> {
         weaves: &mut [Box<CachedWeave>],
         end: RunNumber,
     ) -> Result<()> {
-        let runs = weaves
-            .iter()
-            .zip(0..)
-            .flat_map(|(cached, index)| cached.list_missing_runs(&self.index, index));
-        let runs = runs.filter(|run| run.run < end).collect();
+        let (mut runs, mut later_runs) = (Vec::new(), Vec::new());
+        for (cached, weave_index) in weaves.iter_mut().zip(0..) {
+            let mut missing = cached.take_missing_runs(&self.index);
+            while let Some(run) = missing.pop_if(|run| run.run < end) {
+                runs.push(MissingRun { weave_index, ..run });
+            }
+            later_runs.push(missing);
+        }
         self.queue_runs(weaves, runs, weaves.len())?;
+        for (cached, runs) in weaves.iter_mut().zip(later_runs) {
+            let counts = cached.get_delta_counts(&self.index);
+            cached.later_runs = (!runs.is_empty()).then(|| LaterRuns { counts, runs }.into());
+        }
         self.loader.evict_chunks(0);
         Ok(())
     }

@@ -6,8 +6,7 @@
 
 use cdg_graph::Clock;
 
-use super::replay::MissingRun;
-use super::weave_cache::CachedWeave;
+use super::weave_cache::{CachedWeave, MissingRun};
 use crate::index::RunNumber;
 use crate::tree::FileState;
 use crate::{Document, Error, Result, Source};

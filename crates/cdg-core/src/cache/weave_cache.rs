@@ -1,10 +1,11 @@
 //! The merged files that are in memory.
 
 use cdg_delta::FileId;
-use cdg_graph::Clock;
+use cdg_graph::{Clock, DeltaId};
 use cdg_text::Weave;
 
 use super::lru::LruMap;
+use crate::index::RunNumber;
 use crate::tree::BaseText;
 use crate::unit::OffsetCache;
 
@@ -16,6 +17,10 @@ pub(crate) struct WeaveCache {
     /// The weaves that wait for a large merge, or for their snapshot after it.
     pub(super) pending: LruMap<FileId, Box<CachedWeave>>,
     pub(super) others: LruMap<FileId, Box<CachedWeave>>,
+    /// Whether runs were prepared since the tree last moved to the head.
+    pub(super) is_tree_stale: bool,
+    /// The index of the first file record that the preparation of earlier files has not examined.
+    pub(super) next_earlier_file: usize,
 }
 
 impl WeaveCache {
@@ -41,6 +46,22 @@ impl WeaveCache {
     }
 }
 
+/// The deltas of a record that a weave lacks, which are a suffix.
+pub(super) struct MissingRun {
+    pub run: RunNumber,
+    pub weave_index: u32,
+    pub id: DeltaId,
+    pub end_sequence: u32,
+}
+
+/// The missing runs that a step of preparation has left. Listing them in every step would
+/// take quadratic time while the download is ahead.
+pub(super) struct LaterRuns {
+    /// The list is valid while the index and the weave have these numbers of its splices.
+    pub counts: [u64; 2],
+    pub runs: Vec<MissingRun>,
+}
+
 pub(crate) struct CachedWeave {
     pub file: FileId,
     pub base: Option<BaseText>,
@@ -48,6 +69,7 @@ pub(crate) struct CachedWeave {
     pub(super) offsets: OffsetCache,
     /// Whether the weave's snapshot had deltas that the graph lacked.
     pub has_unknown_deltas: bool,
+    pub(super) later_runs: Option<Box<LaterRuns>>,
     /// The number of reads since the weave last had all runs.
     pub deferral_count: u32,
     /// The number of reads that added runs since the weave was loaded or prepared.

@@ -69,6 +69,10 @@ impl<S: Source> Document<S> {
         let (options, files) = (self.options, &self.index.files);
         let edited = (states.iter()).filter(|state| files.find_record(state.entry.file).is_some());
         let exceeds_cache = edited.count() * MIN_LOADED_BYTES > options.get_weave_budget();
+        if exceeds_cache {
+            // Preparing would load the weaves again that this read drops.
+            self.next_unprepared_run = self.index.runs.get_next_number();
+        }
         // Unedited files are cheap to reload, and a large tree of them would evict the rest.
         let is_retained = |cached: &CachedWeave| {
             cached.weave.get_delta_count() > 0
@@ -158,6 +162,7 @@ impl<S: Source> Document<S> {
             loaded_bytes: weave.get_memory_bytes(),
             weave,
             offsets: OffsetCache::default(),
+            later_runs: None,
             deferral_count: 0,
             merge_count: 0,
             last_clock: Clock::default(),
@@ -223,7 +228,9 @@ impl<S: Source> Document<S> {
             self.index_pages.lock_blocks().read_count = 0;
             self.index_bytes = self.index.limit_memory(options.get_replay_budget() / 2);
         }
-        let WeaveCache { others, pending } = &mut self.weaves;
+        let WeaveCache {
+            others, pending, ..
+        } = &mut self.weaves;
         let (max_bytes, used_bytes) = (
             options.get_weave_budget(),
             self.index_bytes + pending.get_byte_count(),

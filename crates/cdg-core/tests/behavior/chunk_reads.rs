@@ -187,7 +187,9 @@ fn reading_more_small_files_than_fit_in_memory_decodes_each_chunk_once() {
     }
     let head = fixture.get_head();
     let (mut texts, pass_count) = count_passes(&fixture, |document| {
-        document.map_files(&head, |reader| reader.read_text())
+        let texts = document.map_files(&head, |reader| reader.read_text());
+        while document.prepare_merges()? {}
+        texts
     });
     assert_eq!(pass_count, 1);
     texts.sort();
