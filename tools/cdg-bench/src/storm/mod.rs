@@ -123,7 +123,9 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         .thread
         .clone()
         .unwrap_or_else(|| create_thread_name("storm", arguments.start_at));
-    let target = arguments.target.start_target()?;
+    let mut target = arguments.target.start_target()?;
+    // Preparation bypasses the cache, so that it starts the storm empty and without connections.
+    target.config.cache = None;
     let mut roofline = roofline::measure_roofline(
         &input.list_all_unsynced_chunks(),
         range.len(),
