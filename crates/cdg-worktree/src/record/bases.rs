@@ -197,7 +197,7 @@ impl Recorder<'_> {
         if self.find_foreign_git_change(&head)?.is_none() {
             return Ok(deltas);
         }
-        let discards = self.list_foreign_discards(&head, &self.state.base.clone())?;
+        let discards = self.list_foreign_discards(&head)?;
         let discards = (discards.into_iter())
             .map(|discard| (discard.first_delta, discard.parents, discard.last_delta));
         let document = self.replica.get_document();

@@ -36,14 +36,14 @@ impl Recorder<'_> {
         result
     }
 
-    /// Lists the discards of the current branch that `head` has and `known` lacks, and whose result
+    /// Lists the discards of the current branch that `head` has and that this directory has not accepted, and whose result
     /// differs from this directory's files, ancestors first.
     pub(in crate::record) fn list_foreign_discards(
         &mut self,
         head: &Frontier,
-        known: &Frontier,
     ) -> Result<Vec<Discard>> {
         let branch = self.replica.get_branch().to_owned();
+        let known = &Frontier::from_iter(self.state.base.iter().chain(self.state.branches.accepted.iter()).copied());
         let (document, mut discards) = (self.replica.get_document(), Vec::new());
         let actors = document.get_graph().list_actors().map(|(actor, _)| actor);
         let actors =

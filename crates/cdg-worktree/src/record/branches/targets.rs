@@ -76,7 +76,7 @@ impl Recorder<'_> {
             self.replica.get_branch().to_owned(),
             self.capture.get_checkout().is_some(),
         );
-        let first_discard = self.list_foreign_discards(head, &known)?.into_iter().next();
+        let first_discard = self.list_foreign_discards(head)?.into_iter().next();
         let document = self.replica.get_document();
         let own_commit = find_first_import(document, &known)?.map(|(_, commit)| commit);
         // Two directories that were offline have started this thread, or this branch, at once.

@@ -22,6 +22,14 @@ impl Recorder<'_> {
         let Some(tag) = self.state.actor_tag else {
             return Ok(false);
         };
-        Ok(self.replica.has_foreign_actor(tag, &self.state.base)?)
+        if self.replica.has_foreign_actor(tag, &self.state.base)? {
+            return Ok(true);
+        }
+        // A discard has a tag of its own, and only the owner of a branch writes one.
+        if !self.is_owner() || self.state.branches.is_deferred() {
+            return Ok(false);
+        }
+        let head = self.replica.get_head()?;
+        Ok(!self.list_foreign_discards(&head)?.is_empty())
     }
 }
