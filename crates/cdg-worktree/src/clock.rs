@@ -4,6 +4,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 /// Returns the milliseconds since the Unix epoch.
 pub fn get_time_ms() -> u64 {
-    let elapsed = SystemTime::now().duration_since(UNIX_EPOCH);
-    elapsed.unwrap_or_default().as_millis() as u64
+    convert_to_ms(SystemTime::now())
+}
+
+pub fn convert_to_ms(time: SystemTime) -> u64 {
+    (time.duration_since(UNIX_EPOCH)).map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

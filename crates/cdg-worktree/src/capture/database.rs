@@ -287,6 +287,7 @@ mod tests {
                 content: Some(content),
             };
             let observation = Observation::Changes {
+                modification_times_ms: Default::default(),
                 precedes_hook: false,
                 old_blobs: Default::default(),
                 emptied_paths: Vec::new(),

@@ -41,7 +41,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::clock::get_time_ms;
+use crate::clock::{convert_to_ms, get_time_ms};
 use crate::diff::mentions_name;
 use crate::disk::durability::sync_files;
 use crate::disk::handle::{DirectoryHandle, Metadata};
@@ -215,6 +215,7 @@ impl Capture {
                     git_baseline: None,
                     is_after_restart: true,
                     reconverted_paths: Default::default(),
+                    modification_times_ms: BTreeMap::new(),
                 };
                 database.append_entry(time_ms, &observation, &[])?;
             }
@@ -237,6 +238,7 @@ impl Capture {
                     git_baseline: self.load_git_baseline(&state)?,
                     is_after_restart: restart_time_ms.is_some(),
                     reconverted_paths: state.reconverted_paths.iter().cloned().collect(),
+                    modification_times_ms: self.read_modification_times(&state),
                 };
                 database.append_entry(time_ms, &observation, &state.changes)?;
             }
@@ -245,6 +247,16 @@ impl Capture {
             self.save_index(state)
         })?;
         self.save_scan_time(scan_time)
+    }
+
+    fn read_modification_times(&self, state: &DiskState) -> BTreeMap<String, u64> {
+        BTreeMap::from_iter(state.changes.iter().filter_map(|change| {
+            let metadata = self.layout.get_root().join(&change.path).symlink_metadata();
+            Some((
+                change.path.clone(),
+                convert_to_ms(metadata.ok()?.modified().ok()?),
+            ))
+        }))
     }
 
     /// If `HEAD` has moved since the last scan, returns when the first of the changed files was written.

@@ -44,6 +44,9 @@ pub enum Observation {
         /// The files that have their recorded bytes on disk, and only a new stored form.
         #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
         reconverted_paths: BTreeSet<String>,
+        /// The modification time of each file at the scan. A copy of the directory keeps those.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        modification_times_ms: BTreeMap<String, u64>,
     },
     /// Git wrote files or changed its branch.
     #[serde(alias = "import")]
@@ -221,6 +224,7 @@ impl Database {
                     self.add_warning("a hook event was damaged on disk, and is not recorded", 1)?;
                     // An empty entry has the file removed, after the warning is durable.
                     let observation = Observation::Changes {
+                        modification_times_ms: BTreeMap::new(),
                         precedes_hook: false,
                         old_blobs: Default::default(),
                         emptied_paths: Vec::new(),

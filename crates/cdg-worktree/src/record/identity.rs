@@ -24,7 +24,8 @@ use super::holds::Reason;
 use super::location::Location;
 use super::{Recorder, Timeouts, find_first_import};
 use crate::capture::index_editor::IndexEditor;
-use crate::disk::content::{FileChange, FileContent};
+use crate::clock::convert_to_ms;
+use crate::disk::content::FileContent;
 use crate::disk::index::IndexEntry;
 use crate::disk::{STATE_DIRECTORY_NAME, is_recordable_path, join_path};
 use crate::error::{Error, IoContext, Result};
@@ -366,31 +367,19 @@ impl Recorder<'_> {
         self.state.copied_version.is_some() && self.state.copy_time_ms <= Some(time_ms)
     }
 
-    /// Selects those of `changes` that were made before this directory was copied, but only found
-    /// afterwards, at `time_ms`. The original may find them together with others, and diff them differently.
+    /// Selects the changes that were made before this directory was copied, but only found afterwards, at
+    /// `time_ms`. The original may find them together with others, and diff them differently.
     pub(super) fn select_copied_changes(
         &self,
-        changes: &[FileChange],
+        modification_times_ms: &BTreeMap<String, u64>,
         time_ms: u64,
     ) -> BTreeMap<String, Reason> {
-        let Some(copy_time_ms) = self
+        let copy_time_ms = self
             .state
             .copy_time_ms
-            .filter(|copy_ms| *copy_ms <= time_ms)
-        else {
-            return BTreeMap::new();
-        };
-        let root = self.capture.get_layout().get_root();
-        let is_older = |change: &&FileChange| {
-            let metadata = root.join(&change.path).symlink_metadata();
-            (metadata.and_then(|file| file.modified()))
-                .is_ok_and(|time| convert_to_ms(time) < copy_time_ms)
-        };
-        let older_changes = changes.iter().filter(is_older);
-        BTreeMap::from_iter(older_changes.map(|change| (change.path.clone(), Reason::Copy)))
+            .filter(|copy_ms| *copy_ms <= time_ms);
+        let older_files = (modification_times_ms.iter())
+            .filter(|(_, modification_ms)| Some(**modification_ms) < copy_time_ms);
+        BTreeMap::from_iter(older_files.map(|(path, _)| (path.clone(), Reason::Copy)))
     }
-}
-
-fn convert_to_ms(time: SystemTime) -> u64 {
-    (time.duration_since(SystemTime::UNIX_EPOCH)).map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

@@ -226,6 +226,7 @@ impl<'a> Recorder<'a> {
                 git_baseline,
                 is_after_restart,
                 reconverted_paths,
+                modification_times_ms,
                 ..
             } => {
                 if age_ms < timeouts.open_call_ms {
@@ -262,7 +263,7 @@ impl<'a> Recorder<'a> {
                     is_after_restart: *is_after_restart
                         || self.is_after_copy(entry.time_ms)
                         || !refilled_paths.is_empty(),
-                    held_paths: self.select_copied_changes(&changes, entry.time_ms),
+                    held_paths: self.select_copied_changes(modification_times_ms, entry.time_ms),
                 };
                 let disk = DiskChanges {
                     attribution: &attribution,

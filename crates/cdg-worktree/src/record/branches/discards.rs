@@ -43,7 +43,13 @@ impl Recorder<'_> {
         head: &Frontier,
     ) -> Result<Vec<Discard>> {
         let branch = self.replica.get_branch().to_owned();
-        let known = &Frontier::from_iter(self.state.base.iter().chain(self.state.branches.accepted.iter()).copied());
+        let known = &Frontier::from_iter(
+            self.state
+                .base
+                .iter()
+                .chain(self.state.branches.accepted.iter())
+                .copied(),
+        );
         let (document, mut discards) = (self.replica.get_document(), Vec::new());
         let actors = document.get_graph().list_actors().map(|(actor, _)| actor);
         let actors =

@@ -307,6 +307,18 @@ fn a_copy_edits_a_conflicted_file_whose_pending_rename_the_branch_has() {
 }
 
 #[test]
+fn a_copy_holds_a_pending_edit_that_a_hook_has_scanned_before_a_later_write() {
+    let (_cluster, origin) = create_origin();
+    let [owner, guest] = create_pair(&origin, "pending");
+    guest.run_shell("echo pending >> notes.txt; sleep 0.02; cp -a . ../copy");
+    let copy = guest.get_sibling("copy");
+    (copy.start_agent("claude")).run_shell("t1", "sed -i '1i later' notes.txt");
+    sync_all(&[copy.clone(), owner.clone()]);
+    assert!(!owner.read_file("notes.txt").contains("pending"));
+    assert_eq!(copy.list_held_paths(), ["notes.txt"]);
+}
+
+#[test]
 fn held_text_keeps_its_cause_in_a_copy() {
     let (_cluster, origin) = create_origin();
     let [_, guest] = create_pair(&origin, "cause");
