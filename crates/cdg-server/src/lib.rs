@@ -47,8 +47,8 @@ mod token_quorum;
 mod token_verifiers;
 pub mod tokens;
 mod transport;
+mod turn_limiter;
 mod viewer;
-mod wakeup_limiter;
 mod worker;
 mod write_buffer;
 

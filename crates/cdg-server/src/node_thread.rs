@@ -21,7 +21,7 @@ use crate::forwarding::{RequestForwarder, RoutePublisher};
 use crate::inbox::{Event, Inbox, ShardReply};
 use crate::peer::PeerLinks;
 use crate::refusal::create_retry_refusal;
-use crate::wakeup_limiter::{ThreadGroup, WakeupLimiter};
+use crate::turn_limiter::TurnLimiter;
 
 /// Waking a task from outside its runtime can cost a system call. Beyond this many in one turn,
 /// the node thread starts one task that wakes the others.
@@ -54,7 +54,6 @@ pub(crate) fn spawn_node_thread(
     inbox: Arc<Inbox>,
     counters: Arc<Counters>,
     peers: PeerLinks,
-    wakeup_limiter: Arc<WakeupLimiter>,
     routes: RoutePublisher,
     forwarder: RequestForwarder,
 ) -> Result<oneshot::Receiver<Result<(), NodeError>>, ServerError> {
@@ -85,7 +84,7 @@ pub(crate) fn spawn_node_thread(
     };
     let (sender, result) = oneshot::channel();
     spawn_thread("cdg-node", move || {
-        drop(sender.send(node_thread.run_event_loop(&wakeup_limiter)))
+        drop(sender.send(node_thread.run_event_loop()))
     })?;
     Ok(result)
 }
@@ -124,8 +123,8 @@ pub(crate) fn spawn_thread(
 }
 
 impl NodeThread {
-    fn run_event_loop(mut self, limiter: &WakeupLimiter) -> Result<(), NodeError> {
-        let mut events = Vec::new();
+    fn run_event_loop(mut self) -> Result<(), NodeError> {
+        let (mut events, mut limiter) = (Vec::new(), TurnLimiter::default());
         let mut timeout = Duration::ZERO;
         loop {
             self.inbox.take_events(&mut events, timeout);
@@ -153,8 +152,7 @@ impl NodeThread {
                 .lock()
                 .record_sample(turn_duration);
             if !has_more_work {
-                limiter.set_connection_count(self.outboxes.len());
-                limiter.wait_for_turn(ThreadGroup::Node);
+                thread::sleep(limiter.record_turn(self.start_time.elapsed()));
             }
         }
     }

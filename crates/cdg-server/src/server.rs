@@ -32,7 +32,6 @@ use crate::restart_marker::open_restart_marker;
 use crate::tls::Tls;
 use crate::transport::bind_listener;
 use crate::viewer::ClusterThreads;
-use crate::wakeup_limiter::{ThreadGroup, WakeupLimiter};
 use crate::worker::WorkerCommandFactory;
 use crate::{ServerError, Service, TokenHash};
 
@@ -69,19 +68,8 @@ pub fn run_server(
     let worker_count = std::thread::available_parallelism()
         .map_or(1, usize::from)
         .min(MAX_CLIENT_WORKER_COUNT);
-    let wakeup_limiter = Arc::new(WakeupLimiter::new());
-    let client_runtime = create_runtime(
-        "cdg-client",
-        worker_count,
-        wakeup_limiter.clone(),
-        ThreadGroup::Clients,
-    )?;
-    let peer_runtime = create_runtime(
-        "cdg-peer",
-        PEER_WORKER_COUNT.min(worker_count),
-        wakeup_limiter.clone(),
-        ThreadGroup::Peers,
-    )?;
+    let client_runtime = create_runtime("cdg-client", worker_count)?;
+    let peer_runtime = create_runtime("cdg-peer", PEER_WORKER_COUNT.min(worker_count))?;
     let client_listener = bind_service(config, Service::Client, &client_runtime)?;
     let peer_listener = bind_service(config, Service::Peer, &peer_runtime)?;
     let http_listener = bind_service(config, Service::Http, &client_runtime)?;
@@ -190,7 +178,6 @@ pub fn run_server(
         inbox.clone(),
         counters,
         peers,
-        wakeup_limiter,
         RoutePublisher::new(routes, config.node_id),
         forwarder,
     )?;
@@ -274,16 +261,10 @@ async fn hand_over_leadership(inbox: &Inbox) {
     tracing::info!(is_complete, duration_ms, "handed over leadership; stopping");
 }
 
-fn create_runtime(
-    thread_name: &str,
-    worker_count: usize,
-    limiter: Arc<WakeupLimiter>,
-    group: ThreadGroup,
-) -> Result<Runtime, ServerError> {
+fn create_runtime(thread_name: &str, worker_count: usize) -> Result<Runtime, ServerError> {
     Builder::new_multi_thread()
         .thread_name(thread_name)
         .worker_threads(worker_count)
-        .on_thread_park(move || limiter.wait_for_turn(group))
         .enable_all()
         .build()
         .map_err(ServerError::Thread)
