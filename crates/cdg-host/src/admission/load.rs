@@ -10,9 +10,11 @@ use crate::ConnectionId;
 
 /// A smaller offer does not count. A first offer lists only a sample of its actors.
 const MIN_BACKLOG_DELTA_COUNT: u64 = 4096;
-/// This many offered backlogs make the node busy, and it stays so while it has the second number.
-const STARTING_BACKLOG_COUNT: usize = 16;
-const LASTING_BACKLOG_COUNT: usize = 3;
+/// This many offered backlogs make the node busy.
+const MIN_BACKLOG_COUNT: usize = 16;
+/// Fewer keep it busy for this long after each one that arrives, so the last ones are not overtaken by
+/// the downloads, and a few slow clients cost no more.
+const ARRIVAL_TIMEOUT_MS: u64 = 200;
 /// A slow client keeps uploading after this time, but no longer holds back downloads.
 const BACKLOG_TIMEOUT_MS: u64 = 1500;
 /// What large downloads may send in each millisecond from the busy node, whose link limits the uploads,
@@ -43,6 +45,7 @@ pub(super) struct LoadState {
     /// Whether a leader is replicating its backlog to this node.
     pub is_receiving_backlog: bool,
     last_tick_ms: u64,
+    last_arrival_ms: u64,
     /// `None` while downloads are not limited.
     limit: Option<DownloadLimit>,
 }
@@ -64,16 +67,18 @@ impl LoadState {
     }
 
     pub fn remove_backlog(&mut self, connection: ConnectionId) {
-        self.backlogs.remove(&connection);
+        if self.backlogs.remove(&connection).is_some() {
+            self.last_arrival_ms = self.last_tick_ms;
+        }
     }
 
     pub fn handle_tick(&mut self, now_ms: u64, write_load: WriteLoad) {
         self.backlogs.retain(|_, expiry_ms| now_ms < *expiry_ms);
-        let backlog_count = self.backlogs.len();
-        self.is_busy = match self.is_busy {
-            false => write_load == WriteLoad::High || backlog_count >= STARTING_BACKLOG_COUNT,
-            true => write_load != WriteLoad::Low || backlog_count >= LASTING_BACKLOG_COUNT,
-        };
+        let expects_arrival =
+            !self.backlogs.is_empty() && now_ms < self.last_arrival_ms + ARRIVAL_TIMEOUT_MS;
+        self.is_busy = write_load == WriteLoad::High
+            || self.backlogs.len() >= MIN_BACKLOG_COUNT
+            || (self.is_busy && (write_load == WriteLoad::Queued || expects_arrival));
         let interval_ms = now_ms - std::mem::replace(&mut self.last_tick_ms, now_ms);
         let (start_ms, debt_bytes) = (self.limit.take()).map_or((now_ms, 0), |limit| {
             (
@@ -117,7 +122,7 @@ mod tests {
 
     fn create_busy_state() -> LoadState {
         let mut state = LoadState::default();
-        for connection in 0..STARTING_BACKLOG_COUNT as ConnectionId {
+        for connection in 0..MIN_BACKLOG_COUNT as ConnectionId {
             state.handle_tick(0, WriteLoad::Queued);
             assert!(!state.is_busy);
             state.add_backlog(0, connection, MIN_BACKLOG_DELTA_COUNT);
@@ -134,10 +139,10 @@ mod tests {
         assert_eq!(state.get_download_budget(), 0);
         state.handle_tick(20, WriteLoad::Low);
         assert_eq!(state.get_download_budget(), 150_000);
-        for connection in (0..STARTING_BACKLOG_COUNT).rev() {
+        for connection in (0..MIN_BACKLOG_COUNT).rev() {
             state.remove_backlog(connection as ConnectionId);
             state.handle_tick(20, WriteLoad::Low);
-            assert_eq!(state.is_busy, connection >= LASTING_BACKLOG_COUNT);
+            assert_eq!(state.is_busy, connection > 0);
         }
         assert_eq!(state.get_download_budget(), usize::MAX);
     }
@@ -149,6 +154,19 @@ mod tests {
         assert!(state.is_busy);
         state.handle_tick(BACKLOG_TIMEOUT_MS, WriteLoad::Low);
         assert_eq!(state.get_download_budget(), usize::MAX);
+    }
+
+    #[test]
+    fn a_few_slow_clients_limit_downloads_only_briefly() {
+        let mut state = create_busy_state();
+        state.remove_backlog(0);
+        for (now_ms, is_busy) in [
+            (9 + ARRIVAL_TIMEOUT_MS, true),
+            (10 + ARRIVAL_TIMEOUT_MS, false),
+        ] {
+            state.handle_tick(now_ms, WriteLoad::Low);
+            assert_eq!(state.is_busy, is_busy);
+        }
     }
 
     #[test]
