@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::store::WriteBatch;
 
 pub const HOUR_MS: u64 = 3_600_000;
-const KEY_PREFIX: &[u8] = b"ua";
+pub(crate) const KEY_PREFIX: &[u8] = b"ua";
 const FORMAT_VERSION: u8 = 1;
 const HASH_BYTES: usize = 16;
 

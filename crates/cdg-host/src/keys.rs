@@ -1,6 +1,7 @@
 //! The storage keys of a shard. Names contain no zero byte, so a thread's keys are contiguous.
 //!
 //! ```text
+//! '0'                               the change feed: see the module `feed`
 //! 'd' thread                        the first actors of a deleted thread
 //! 'f' project (1 thread)? 0 hash    fingerprint of a secret
 //! 'n' thread                        catalog record

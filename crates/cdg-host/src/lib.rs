@@ -28,6 +28,7 @@ mod distributor;
 mod duplicates;
 mod entry;
 mod fair_queue;
+pub mod feed;
 mod fingerprints;
 mod index;
 mod items;
@@ -65,7 +66,7 @@ pub use self::local_log::{FilesPage, LogEntry, read_end_offset, read_files_page,
 pub use self::log_reader::read_stored_chunks;
 pub use self::outbox::HostOutput;
 pub use self::redaction::count_unfinished_redactions;
-pub use self::revision::ThreadRevision;
+pub use self::revision::{RevisionPage, RevisionRequest, ThreadRevision};
 pub use self::router::{Host, HostJob, HostJobResult};
 pub use self::scan_state::ScanState;
 pub use self::shards::ShardRoute;

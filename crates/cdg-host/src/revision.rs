@@ -5,6 +5,7 @@ use cdg_wire::{ShardId, ThreadName};
 use serde::{Deserialize, Serialize};
 
 use super::keys::{ThreadKey, build_catalog_key};
+use crate::feed::{FEED_KEYS, FeedCursor, FeedEntry, KeyGroup};
 use crate::store::{ReadError, ShardReader};
 
 /// Equal on all replicas that have applied the same entries.
@@ -62,35 +63,99 @@ impl ThreadRevision {
             && self.end_offset >= earlier.end_offset
     }
 
-    /// Lists the threads of `shard`, without the deleted ones.
-    pub fn list_threads(
+    /// Returns `None` unless `thread` exists.
+    fn read(
         reader: &mut dyn ShardReader,
         shard: ShardId,
-    ) -> Result<Vec<(String, Self)>, ReadError> {
-        let (start, mut threads) = (build_catalog_key(""), Vec::<ThreadName>::new());
-        reader.scan(shard, &start, &[start[0] + 1], &mut |key, record| {
-            threads.extend(
-                String::from_utf8_lossy(&key[1..])
-                    .parse()
-                    .ok()
-                    .filter(|_| !record.is_empty()),
-            );
-            true
-        })?;
-        let read_revision = |thread: ThreadName| {
-            let end_offset =
-                find_last_number(reader, shard, &thread, ThreadKey::Entry)?.unwrap_or(0);
-            let redaction_offset = find_last_number(reader, shard, &thread, ThreadKey::Redaction)?;
-            Ok((
-                thread.to_string(),
-                Self {
-                    end_offset,
-                    redaction_offset,
-                    is_deleted: false,
-                },
-            ))
+        thread: &ThreadName,
+    ) -> Result<Option<Self>, ReadError> {
+        let record = reader.get(shard, &build_catalog_key(thread.as_str()))?;
+        let is_present = record.is_some_and(|record| !record.is_empty());
+        is_present
+            .then(|| Self::read_present(reader, shard, thread))
+            .transpose()
+    }
+
+    fn read_present(
+        reader: &mut dyn ShardReader,
+        shard: ShardId,
+        thread: &ThreadName,
+    ) -> Result<Self, ReadError> {
+        Ok(Self {
+            end_offset: find_last_number(reader, shard, thread, ThreadKey::Entry)?.unwrap_or(0),
+            redaction_offset: find_last_number(reader, shard, thread, ThreadKey::Redaction)?,
+            is_deleted: false,
+        })
+    }
+}
+
+/// Names one page of a shard's threads.
+#[derive(Serialize, Deserialize)]
+pub struct RevisionRequest {
+    /// Selects the threads that the change feed names from here on. `None` selects the whole catalog.
+    pub since: Option<FeedCursor>,
+    /// Empty for the first page. In the catalog it is a thread's name.
+    pub start: Vec<u8>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct RevisionPage {
+    /// The revision is `None` for a deleted thread.
+    pub threads: Vec<(String, Option<ThreadRevision>)>,
+    pub next_start: Option<Vec<u8>>,
+    /// The page is empty, because the shard's history lacks [`RevisionRequest::since`].
+    pub has_invalid_cursor: bool,
+}
+
+impl RevisionRequest {
+    /// Reads at most `max_count` keys of the feed or the catalog.
+    pub fn read_page(
+        &self,
+        reader: &mut dyn ShardReader,
+        shard: ShardId,
+        max_count: usize,
+    ) -> Result<RevisionPage, ReadError> {
+        let mut page = RevisionPage::default();
+        let (prefix, end) = match self.since {
+            Some(cursor) if !cursor.is_valid(reader, shard)? => {
+                page.has_invalid_cursor = true;
+                return Ok(page);
+            }
+            Some(cursor) => (FEED_KEYS.start.to_vec(), cursor.build_end_key()),
+            // No UTF-8 string contains the byte 0xFF.
+            None => (
+                build_catalog_key(""),
+                [build_catalog_key(""), vec![u8::MAX]].concat(),
+            ),
         };
-        threads.into_iter().map(read_revision).collect()
+        let (mut threads, mut key_count) = (Vec::<ThreadName>::new(), 0);
+        reader.scan(
+            shard,
+            &[&prefix[..], &self.start].concat(),
+            &end,
+            &mut |key, value| {
+                key_count += 1;
+                let name = match FeedEntry::parse(key, &value) {
+                    _ if key_count > max_count => {
+                        page.next_start = Some(key[prefix.len()..].to_vec());
+                        return false;
+                    }
+                    Some(FeedEntry::Mark(KeyGroup::Thread(name))) => name,
+                    None if self.since.is_none() && !value.is_empty() => &key[prefix.len()..],
+                    _ => return true,
+                };
+                threads.extend(String::from_utf8_lossy(name).parse().ok());
+                true
+            },
+        )?;
+        for thread in threads {
+            let revision = match self.since {
+                Some(_) => ThreadRevision::read(reader, shard, &thread)?,
+                None => Some(ThreadRevision::read_present(reader, shard, &thread)?),
+            };
+            page.threads.push((thread.to_string(), revision));
+        }
+        Ok(page)
     }
 }
 
@@ -145,8 +210,14 @@ mod tests {
             batch.put(build_catalog_key("p/deleted"), Vec::new());
             shards.apply(0, &batch);
             assert_eq!(
-                ThreadRevision::list_threads(&mut shards, 0).unwrap(),
-                [("p/t".to_owned(), expected)]
+                RevisionRequest {
+                    since: None,
+                    start: Vec::new()
+                }
+                .read_page(&mut shards, 0, 9)
+                .unwrap()
+                .threads,
+                [("p/t".to_owned(), Some(expected))]
             );
         }
         assert_eq!(

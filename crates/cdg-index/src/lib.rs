@@ -2,10 +2,13 @@
 //! they wrote. `docs/index.md` describes its behavior.
 //!
 //! ```text
-//! node --revisions--> schedule --> source --> extraction --> storage --records--> alignment (client)
+//! node --revisions--> catch_up --> schedule --> source --> extraction --> storage --records--> alignment (client)
 //! ```
 
 mod alignment;
+mod catch_up;
+mod checkpoint;
+mod connection;
 mod document_cache;
 mod download;
 mod extraction;
@@ -21,7 +24,7 @@ mod worker;
 pub use alignment::{Alignment, CharacterLink, CommitFile, LineLinks, ShorteningLink};
 pub use download::{SYNC_TIMEOUT, download_thread};
 pub use extraction::IMPORT_AUTHOR;
-pub use messages::{Backlog, WorkerInput, WorkerOutput};
+pub use messages::{Backlog, ShardState, WorkerInput, WorkerOutput};
 pub use query::{Answer, Coverage, Filter, MAX_RESULT_COUNT, Query, Scope};
 pub use record::{
     Cause, FileRecord, MessageRecord, ThreadRecord, VersionCommits, compute_fingerprint,

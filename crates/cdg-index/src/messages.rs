@@ -3,7 +3,8 @@
 
 use std::io::{self, Write};
 
-use cdg_host::{LogEntry, ThreadRevision};
+use cdg_host::feed::FeedCursor;
+use cdg_host::{LogEntry, RevisionPage, RevisionRequest, ThreadRevision};
 use cdg_wire::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -11,10 +12,23 @@ use crate::{Query, Result, Scope};
 
 const LENGTH_BYTES: usize = 4;
 
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum ShardState {
+    /// The node reports all changes of the shard from now on.
+    Readable,
+    /// It may have changed in any way, and is not readable yet.
+    Replaced,
+    /// The node has no replica. Its redactions never arrive, so its records are erased.
+    Absent,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum WorkerInput {
-    /// All threads of a shard. It precedes the changes of that shard.
-    Listing(ShardId, Vec<(String, ThreadRevision)>),
+    ShardState(ShardId, ShardState),
+    /// The response to [`WorkerOutput::ReadRevisions`]. `None` if the node cannot read the shard now.
+    RevisionPage(Option<RevisionPage>),
+    /// The earlier inputs cover all changes of the shard from before this cursor.
+    FeedHead(ShardId, FeedCursor),
     Changes {
         threads: Vec<(String, ThreadRevision)>,
         is_node_busy: bool,
@@ -22,9 +36,11 @@ pub enum WorkerInput {
         is_disk_low: bool,
     },
     Query(Scope, Box<Query>),
-    /// The response to [`WorkerOutput::ReadLog`]. `None` if the node cannot read the thread now.
-    LogPage(Option<Vec<LogEntry>>),
-    /// The earlier inputs cover all changes up to this erasure version of the node.
+    /// The response to [`WorkerOutput::ReadLogs`], for one or more of its first threads. A page is `None` if
+    /// the node cannot read its thread now.
+    LogPages(Vec<Option<Vec<LogEntry>>>),
+    /// With the first pass over each readable shard, the earlier inputs cover all changes up to this erasure
+    /// version of the node.
     ConfirmErasures(u64),
 }
 
@@ -33,11 +49,10 @@ pub enum WorkerOutput {
     /// The response to [`WorkerInput::Query`].
     /// The result of [`crate::Answer::encode`].
     Answer(Vec<u8>),
+    /// Threads, each with a log offset. At most one is unanswered.
+    ReadLogs(Vec<(String, u64)>),
     /// At most one is unanswered.
-    ReadLog {
-        thread: String,
-        offset: u64,
-    },
+    ReadRevisions(ShardId, RevisionRequest),
     /// Sent when it has changed.
     Backlog(Backlog),
     FailedThread(String),

@@ -1,7 +1,6 @@
 //! The worker process. One thread answers the node, one indexes threads, and one compacts and
 //! verifies segments.
 
-use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -9,20 +8,19 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use cdg_client::sync::{RequestClient, ServerConfig};
-use cdg_delta::BlobId;
-use cdg_host::{LogEntry, ThreadRevision};
-use cdg_wire::{ThreadName, get_thread_shard};
+use cdg_host::ThreadRevision;
+use cdg_wire::ThreadName;
 use parking_lot::Mutex;
 
+use crate::catch_up::CatchUp;
+use crate::checkpoint::CheckpointFile;
+use crate::connection::{LogPages, NodeConnection};
 use crate::document_cache::DocumentCache;
 use crate::extraction::ThreadContent;
 use crate::record::hash_content;
-use crate::schedule::Schedule;
-use crate::source::NodeReader;
 use crate::storage::Storage;
-use crate::{Answer, Error, Query, Result, Scope, WorkerInput, WorkerOutput};
+use crate::{Answer, Query, Result, Scope, WorkerInput, WorkerOutput};
 
 /// Its number is the version of the records and keys. Other versions are deleted and rebuilt.
 const STORAGE_DIRECTORY: &str = "records-3";
@@ -34,46 +32,32 @@ const BLOB_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_BATCH_THREAD_COUNT: usize = 16_384;
-/// While the node is busy, the worker pauses for this multiple of the time that it has worked.
-const BUSY_PAUSE_FACTOR: u32 = 50;
-const BUSY_COMMIT_INTERVAL: Duration = Duration::from_millis(20);
+/// The logs of this many threads are read together, except those with more deltas.
+const PREFETCHED_THREAD_COUNT: usize = 128;
+const MAX_PREFETCHED_DELTA_COUNT: u64 = 4096;
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 /// After a verification of all files, the worker pauses as long as reading them at this rate takes.
 const VERIFIED_BYTES_PER_SECOND: u64 = 8 << 20;
 const MIN_VERIFICATION_PAUSE: Duration = Duration::from_secs(2);
 const NICENESS: i32 = 19;
 
-/// The indexing thread's access to the node.
-struct NodeConnection {
-    log_pages: Receiver<Option<Vec<LogEntry>>>,
-    client: RefCell<RequestClient>,
-}
-
-impl NodeReader for NodeConnection {
-    fn read_log_page(&self, thread: &ThreadName, offset: u64) -> Result<Vec<LogEntry>> {
-        let thread = thread.to_string();
-        WorkerOutput::ReadLog { thread, offset }.send_to_node()?;
-        let page = self.log_pages.recv().ok().flatten();
-        page.ok_or(Error::UnreadableLog { offset })
-    }
-
-    fn download_blob(&self, project: &str, blob: BlobId) -> Result<Option<Bytes>> {
-        Ok(self.client.borrow_mut().download_blob(project, blob)?)
-    }
-}
-
 struct Worker {
     directory: PathBuf,
     shard_count: u32,
     storage: Storage,
-    schedule: Mutex<Schedule>,
+    catch_up: CatchUp,
+    checkpoint_file: Mutex<CheckpointFile>,
+    /// While this is set, the worker pauses for as long as it has worked.
     is_node_busy: Mutex<bool>,
     is_disk_low: Mutex<bool>,
-    /// Set by a listing, because the shard may now have another history.
+    /// Set by a redaction, and by a new state of a shard, which may now have another history.
     are_documents_stale: Mutex<bool>,
-    log_pages: SyncSender<Option<Vec<LogEntry>>>,
+    log_pages: SyncSender<LogPages>,
     /// The file and the start time of the running attempt.
     attempt: Mutex<Option<(PathBuf, Instant)>>,
     compactions: SyncSender<()>,
+    /// The erasure version that waits for the first passes.
+    reported_version: Mutex<Option<u64>>,
     /// The erasure version that the next compaction confirms.
     unconfirmed_version: Mutex<Option<u64>>,
 }
@@ -109,20 +93,17 @@ fn start_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> Res
             fs::remove_dir_all(entry.path()).ok();
         }
     }
-    let (storage, mut schedule) = (
-        Storage::open(&directory.join(STORAGE_DIRECTORY))?,
-        Schedule::new(shard_count),
-    );
-    for thread in storage.list_threads()? {
-        schedule.record_stored(&thread.name.parse()?, thread.revision, thread.start_ms);
-    }
+    let storage = Storage::open(&directory.join(STORAGE_DIRECTORY), shard_count)?;
+    let (checkpoint_file, checkpoint) = CheckpointFile::open(&directory.join(STORAGE_DIRECTORY));
     let (compactions, receiver) = mpsc::sync_channel(1);
     let (log_pages, page_receiver) = mpsc::sync_channel(1);
     let worker = Arc::new(Worker {
         directory: directory.to_owned(),
         shard_count,
         storage,
-        schedule: schedule.into(),
+        catch_up: CatchUp::new(shard_count, checkpoint, Instant::now()),
+        checkpoint_file: checkpoint_file.into(),
+        reported_version: None.into(),
         is_node_busy: false.into(),
         is_disk_low: false.into(),
         are_documents_stale: false.into(),
@@ -137,13 +118,14 @@ fn start_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> Res
         worker.maintain_storage(&receiver)
     });
     spawn_thread(&worker, |worker| {
-        let node = NodeConnection {
-            log_pages: page_receiver,
-            client: RequestClient::new(config, BLOB_TIMEOUT)?.into(),
-        };
+        let node = NodeConnection::new(page_receiver, RequestClient::new(config, BLOB_TIMEOUT)?);
         let mut documents = DocumentCache::new(&node);
         loop {
-            worker.index_batch(&mut documents)?
+            let checkpoint_time = Instant::now() + CHECKPOINT_INTERVAL;
+            while Instant::now() < checkpoint_time {
+                worker.index_batch(&node, &mut documents)?;
+            }
+            worker.save_checkpoint()?;
         }
     });
     Ok(worker)
@@ -154,8 +136,14 @@ fn serve_node(worker: &Worker) -> Result<()> {
     while io::stdin().read_exact(&mut length).is_ok() {
         let mut bytes = vec![0; u32::from_be_bytes(length) as usize];
         io::stdin().read_exact(&mut bytes)?;
-        worker.handle_input(postcard::from_bytes(&bytes)?)?;
-        let backlog = worker.schedule.lock().get_backlog();
+        match postcard::from_bytes(&bytes)? {
+            WorkerInput::LogPages(pages) => {
+                worker.log_pages.try_send(pages).ok();
+                continue;
+            }
+            input => worker.handle_input(input)?,
+        }
+        let backlog = worker.catch_up.get_backlog();
         if reported_backlog.replace(backlog) != Some(backlog) {
             WorkerOutput::Backlog(backlog).send_to_node()?;
         }
@@ -188,19 +176,19 @@ fn spawn_thread(worker: &Arc<Worker>, run: impl FnOnce(&Worker) -> Result<()> + 
 
 impl Worker {
     fn handle_input(&self, input: WorkerInput) -> Result<()> {
-        let parse_names = |threads: Vec<(String, ThreadRevision)>| {
-            threads
-                .into_iter()
-                .filter_map(|(name, revision)| Some((name.parse::<ThreadName>().ok()?, revision)))
-        };
-        let now = Instant::now();
-        let erased_threads = match input {
-            WorkerInput::Listing(shard, threads) => {
+        let (catch_up, storage, now) = (&self.catch_up, &self.storage, Instant::now());
+        // After a failed read, the next request waits for the node's next poll.
+        let may_request = matches!(
+            input,
+            WorkerInput::Changes { .. } | WorkerInput::RevisionPage(Some(_))
+        );
+        match input {
+            WorkerInput::ShardState(shard, state) => {
                 *self.are_documents_stale.lock() = true;
-                self.schedule
-                    .lock()
-                    .apply_listing(shard, parse_names(threads).collect(), now)
+                catch_up.set_shard_state(storage, shard, state)?;
             }
+            WorkerInput::RevisionPage(page) => catch_up.apply_page(storage, page, now)?,
+            WorkerInput::FeedHead(shard, head) => catch_up.advance_cursor(shard, head),
             WorkerInput::Changes {
                 threads,
                 is_node_busy,
@@ -208,30 +196,43 @@ impl Worker {
             } => {
                 *self.is_disk_low.lock() = is_disk_low;
                 *self.is_node_busy.lock() = is_node_busy;
-                let mut schedule = self.schedule.lock();
-                let erased = parse_names(threads)
-                    .filter(|(thread, change)| schedule.apply_change(thread, *change, now));
-                erased.map(|(thread, _)| thread).collect()
+                // A full schedule forgets the offset of a redaction, which would invalidate the document.
+                *self.are_documents_stale.lock() |=
+                    (threads.iter()).any(|(_, revision)| revision.redaction_offset.is_some());
+                let threads = threads
+                    .into_iter()
+                    .filter_map(|(name, revision)| Some((name.parse().ok()?, revision)));
+                catch_up.apply_changes(storage, threads.collect(), now)?;
             }
             WorkerInput::Query(scope, query) => {
-                let answer = self.run_query(&scope, &query)?;
+                let answer = self.run_query(scope, &query)?;
                 return Ok(WorkerOutput::Answer(answer.encode()).send_to_node()?);
             }
-            WorkerInput::ConfirmErasures(version) => {
-                *self.unconfirmed_version.lock() = Some(version);
-                self.compactions.try_send(()).ok();
-                return Ok(());
-            }
-            WorkerInput::LogPage(page) => {
-                self.log_pages.try_send(page).ok();
-                return Ok(());
-            }
+            WorkerInput::ConfirmErasures(version) => *self.reported_version.lock() = Some(version),
+            WorkerInput::LogPages(_) => unreachable!("the caller passes log pages on"),
+        }
+        let is_cursor_dropped = |file: &CheckpointFile| {
+            (0..self.shard_count).any(|shard| file.has_cursor(shard) && !catch_up.has_cursor(shard))
         };
-        if !erased_threads.is_empty() {
-            self.storage.erase_threads(&erased_threads)?;
+        if is_cursor_dropped(&self.checkpoint_file.lock()) {
+            self.save_checkpoint()?;
+        }
+        let version = (self.reported_version.lock()).take_if(|_| catch_up.is_complete());
+        if version.is_some() {
+            *self.unconfirmed_version.lock() = version;
+        }
+        if version.is_some() || storage.is_erasure_pending() {
             self.compactions.try_send(()).ok();
         }
+        if let Some((shard, request)) = may_request.then(|| catch_up.poll_request()).flatten() {
+            WorkerOutput::ReadRevisions(shard, request).send_to_node()?;
+        }
         Ok(())
+    }
+
+    fn save_checkpoint(&self) -> Result<()> {
+        let mut file = self.checkpoint_file.lock();
+        file.save(self.catch_up.create_checkpoint())
     }
 
     /// Damage ends the process, and the next worker rebuilds the index.
@@ -260,102 +261,123 @@ impl Worker {
         Ok(())
     }
 
-    fn run_query(&self, scope: &Scope, query: &Query) -> Result<Answer> {
+    fn run_query(&self, mut scope: Scope, query: &Query) -> Result<Answer> {
+        let missing_shards = (scope.shards)
+            .extract_if(.., |&shard| !self.catch_up.is_serving(shard))
+            .collect();
+        let scope = &scope;
         // Counted first: a thread stops being pending only after queries see it.
-        let pending_thread_count =
-            self.schedule
-                .lock()
-                .count_pending(scope, |thread| match query {
-                    Query::SearchThreads { filter, .. } | Query::SearchPrompts { filter, .. } => {
-                        thread.as_str().starts_with(&filter.prefix)
-                    }
-                    Query::FindFiles { project, .. } => thread.get_project() == project,
-                    Query::GetMessages(messages) => {
-                        messages.iter().any(|(name, _)| **name == *thread.as_str())
-                    }
-                    Query::GetThreads(_) => false,
-                });
+        let pending_thread_count = self.catch_up.count_pending(scope, |thread| match query {
+            Query::SearchThreads { filter, .. } | Query::SearchPrompts { filter, .. } => {
+                thread.as_str().starts_with(&filter.prefix)
+            }
+            Query::FindFiles { project, .. } => thread.get_project() == project,
+            Query::GetMessages(messages) => {
+                messages.iter().any(|(name, _)| **name == *thread.as_str())
+            }
+            Query::GetThreads(_) => false,
+        });
         let mut answer = self.storage.run_query(scope, query)?;
         answer.coverage.pending_thread_count = pending_thread_count;
+        answer.coverage.missing_shards = missing_shards;
         if let Query::FindFiles { project, .. } = query {
-            answer.project_start_ms = self.schedule.lock().get_project_start_ms(project);
+            answer.project_start_ms = self.storage.find_project_start_ms(project)?;
         }
         Ok(answer)
     }
 
-    fn index_batch(&self, documents: &mut DocumentCache<'_>) -> Result<()> {
+    fn index_batch(&self, node: &NodeConnection, documents: &mut DocumentCache<'_>) -> Result<()> {
         let start_time = Instant::now();
-        let threads = self
-            .schedule
-            .lock()
-            .list_due_threads(start_time, MAX_BATCH_THREAD_COUNT);
+        let threads =
+            (self.catch_up.lock_schedule()).list_due_threads(start_time, MAX_BATCH_THREAD_COUNT);
         if threads.is_empty() || *self.is_disk_low.lock() {
             std::thread::sleep(POLL_INTERVAL);
             return Ok(());
         }
-        let mut thread_count = 0;
-        for thread in &threads {
-            self.index_thread(documents, thread)?;
-            thread_count += 1;
-            let interval = match *self.is_node_busy.lock() {
-                true => BUSY_COMMIT_INTERVAL,
-                false => COMMIT_INTERVAL,
-            };
-            if start_time.elapsed() > interval {
-                break;
+        let (mut written_threads, has_time) =
+            (Vec::new(), || start_time.elapsed() < COMMIT_INTERVAL);
+        for group in threads
+            .chunks(PREFETCHED_THREAD_COUNT)
+            .take_while(|_| has_time())
+        {
+            let (schedule, read_time) = (self.catch_up.lock_schedule(), Instant::now());
+            let group = group
+                .iter()
+                .filter(|thread| schedule.is_due(thread, read_time));
+            let group = Vec::from_iter(
+                group.filter_map(|thread| Some((thread, schedule.get_revision(thread)?))),
+            );
+            drop(schedule);
+            if std::mem::take(&mut *self.are_documents_stale.lock()) {
+                documents.clear();
+            }
+            let small_threads = group
+                .iter()
+                .filter(|(_, revision)| revision.end_offset <= MAX_PREFETCHED_DELTA_COUNT);
+            node.prefetch_logs(&Vec::from_iter(small_threads.map(|&(thread, _)| thread)))?;
+            for (thread, revision) in group {
+                // The rest is due in the next batch.
+                if *self.are_documents_stale.lock() || !(has_time() || written_threads.is_empty()) {
+                    break;
+                }
+                let content = self.index_thread(documents, thread, revision)?;
+                written_threads.extend(
+                    content.map(|content| {
+                        (thread, content.thread, content.has_missing_text, read_time)
+                    }),
+                );
             }
         }
         self.storage.commit_changes()?;
-        threads[..thread_count]
-            .iter()
-            .for_each(|thread| self.schedule.lock().record_commit(thread));
+        for (thread, record, has_missing_text, read_time) in written_threads {
+            self.storage
+                .record_start_time(thread.get_project(), record.start_ms);
+            if !has_missing_text {
+                (self.catch_up.lock_schedule()).record_commit(
+                    thread,
+                    record.revision,
+                    read_time,
+                    Instant::now(),
+                );
+            }
+        }
         self.compactions.try_send(()).ok();
-        let resume_time = Instant::now() + start_time.elapsed() * BUSY_PAUSE_FACTOR;
+        let resume_time = Instant::now() + start_time.elapsed();
         while *self.is_node_busy.lock() && Instant::now() < resume_time {
-            std::thread::sleep(POLL_INTERVAL);
+            std::thread::sleep(POLL_INTERVAL.min(resume_time - Instant::now()));
         }
         Ok(())
     }
 
-    fn index_thread(&self, documents: &mut DocumentCache<'_>, thread: &ThreadName) -> Result<()> {
-        let revision = self.schedule.lock().get_revision(thread);
-        let Some(mut revision) =
-            revision.filter(|_| self.schedule.lock().is_due(thread, Instant::now()))
-        else {
-            return Ok(());
-        };
-        if std::mem::take(&mut *self.are_documents_stale.lock()) {
-            documents.clear();
-        }
+    /// Returns what it has written.
+    fn index_thread(
+        &self,
+        documents: &mut DocumentCache<'_>,
+        thread: &ThreadName,
+        mut revision: ThreadRevision,
+    ) -> Result<Option<ThreadContent>> {
         let extract = || documents.extract_thread(thread, revision);
         let content = self.run_attempt(thread, extract)?;
         if (content.as_ref()).is_none_or(|content| content.has_missing_text) {
-            let has_failed = self.schedule.lock().record_failure(thread, Instant::now());
+            let has_failed = (self.catch_up.lock_schedule()).record_failure(thread, Instant::now());
             if has_failed {
                 WorkerOutput::FailedThread(thread.to_string()).send_to_node()?;
             }
         }
         let Some(mut content) = content else {
-            return Ok(());
+            return Ok(None);
         };
         // Text can return without a new revision. An older one keeps the thread pending.
         revision.end_offset -= u64::from(content.has_missing_text);
         content.thread.revision = revision;
-        self.storage.replace_thread(
-            thread,
-            get_thread_shard(thread, self.shard_count),
-            &content,
-            || {
-                let mut schedule = self.schedule.lock();
-                let is_current = schedule
-                    .get_revision(thread)
-                    .is_some_and(|current| current.is_extension_of(revision));
-                if is_current {
-                    schedule.record_stored(thread, revision, content.thread.start_ms);
-                }
-                is_current
-            },
-        )
+        let is_current = || {
+            (self.catch_up.lock_schedule().get_revision(thread))
+                .is_some_and(|current| current.is_extension_of(revision))
+        };
+        Ok(self
+            .storage
+            .replace_thread(thread, &content, is_current)?
+            .then_some(content))
     }
 
     /// Returns `None` if `thread` cannot be read now.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cdg_host::feed::is_feed_key;
 use cdg_host::store::WriteBatch;
 use cdg_replication::{ShardId, create_initial_checkpoint, list_initial_shards};
 use cdg_storage::{Disk, Storage};
@@ -42,7 +43,10 @@ impl NodeBuilder {
     /// memory stays bounded.
     pub fn write_batch(&mut self, shard: ShardId, batch: &WriteBatch) -> Result<(), NodeError> {
         if self.shards.binary_search(&shard).is_ok() {
-            self.store.apply_batch(shard, batch);
+            // The epochs of a change feed are log indexes, which begin again.
+            let mut batch = batch.clone();
+            (batch.operations).retain(|operation| !is_feed_key(operation.get_fields().1));
+            self.store.apply_batch(shard, &batch);
         }
         if self.store.storage.is_checkpoint_required() {
             self.write_checkpoint(Bytes::new())?;

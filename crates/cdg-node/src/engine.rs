@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cdg_host::store::WriteBatch;
 use cdg_host::{ConnectionId, DiskHeadroom, Host, HostOutput};
 use cdg_replication::{
     Condition, DiskUsage, MAX_PAYLOAD_BYTES, Output, Replication, ShardId, TICK_INTERVAL_MS,
@@ -20,6 +21,7 @@ use cdg_wire::timeline::get_recovery_mask;
 use cdg_wire::{ClientFrame, ClusterIdentity, Refusal, Version, get_thread_shard};
 
 use crate::deferred_sessions::DeferredSessions;
+use crate::feed_writer::FeedWriter;
 use crate::host_jobs::HostWorkers;
 use crate::link_window::LinkWindow;
 use crate::load_meter::LoadMeter;
@@ -55,6 +57,7 @@ pub(crate) struct Engine {
     pub pending_damage: Vec<Damage>,
     restart_marker: Option<RestartMarker>,
     transfers: Transfers,
+    feed: FeedWriter,
     host_workers: HostWorkers,
     scans: ScanQueue,
     routes: RouteTable,
@@ -140,6 +143,11 @@ impl Engine {
             pending_damage: Vec::new(),
             restart_marker,
             transfers: Transfers::new(config.replication.shard_count),
+            feed: FeedWriter::new(
+                config.replication.shard_count,
+                nonce,
+                version >= Version::V4,
+            ),
             host_workers: HostWorkers::default(),
             scans: ScanQueue::default(),
             routes: RouteTable::new(&config.replication),
@@ -238,6 +246,7 @@ impl Engine {
                 .handle_tick(|shard, load| self.replication.set_shard_load(shard, load));
             self.replication.handle_tick();
             self.store.storage.handle_tick();
+            self.feed.handle_tick(now.as_millis() as u64);
             self.report_disk_usage();
         }
         self.process_outputs()?;
@@ -320,14 +329,16 @@ impl Engine {
                 {
                     return Err(create_retry_refusal(reason));
                 }
-                let payload = batch.encode();
                 cdg_delta::limits::check_limit(
                     "write batch bytes",
-                    payload.len(),
+                    batch.encode().len(),
                     MAX_PAYLOAD_BYTES,
                 )
                 .map_err(|error| Refusal::LimitExceeded(error.to_string()))?;
-                self.propose_payload(shard, payload, Proposer::Request { request_id });
+                if batch.operations.is_empty() {
+                    self.feed.end_epoch(shard);
+                }
+                self.propose_batch(shard, batch, Proposer::Request { request_id });
             }
             ShardRequest::Scan {
                 start,
@@ -381,7 +392,7 @@ impl Engine {
                 batch,
             } => {
                 self.load_meter.record_proposal(shard, &batch);
-                self.propose_payload(shard, batch.encode(), Proposer::Host { proposal });
+                self.propose_batch(shard, batch, Proposer::Host { proposal });
             }
             HostOutput::Forward {
                 id,
@@ -452,6 +463,7 @@ impl Engine {
             }
             Output::VersionRaised(version) => {
                 self.store.storage.raise_format_version(version.0);
+                self.feed.is_enabled = version >= Version::V4;
                 self.host.set_cluster_version(version);
             }
             Output::ResumeState(state) => {
@@ -466,8 +478,9 @@ impl Engine {
         Ok(())
     }
 
-    fn propose_payload(&mut self, shard: ShardId, payload: Bytes, proposer: Proposer) {
-        let result = self.replication.propose(shard, payload);
+    fn propose_batch(&mut self, shard: ShardId, mut batch: WriteBatch, proposer: Proposer) {
+        self.feed.add_keys(&self.replication, shard, &mut batch);
+        let result = self.replication.propose(shard, batch.encode());
         self.pending[shard as usize].proposals.push_back(Proposal {
             index: result.unwrap_or(u64::MAX),
             proposer,
@@ -532,6 +545,7 @@ impl Engine {
         self.routes
             .update_leader(&self.replication, shard, &mut self.host);
         self.host.handle_leadership_lost(shard);
+        self.feed.end_epoch(shard);
         let PendingOperations { proposals, reads } = mem::take(&mut self.pending[shard as usize]);
         let refusal = match self.routes.get_leader_address(&self.replication, shard) {
             Some(address) => Refusal::Redirect { address },

@@ -15,6 +15,7 @@ mod config;
 mod deferred_sessions;
 mod engine;
 mod error;
+mod feed_writer;
 mod host_jobs;
 mod job;
 mod link_window;

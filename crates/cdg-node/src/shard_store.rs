@@ -36,7 +36,7 @@ impl ShardStore {
                     if let Some(changes) = &mut self.changes {
                         changes.record_put(key, value);
                     }
-                    if batch.purge {
+                    if batch.purge && !cdg_host::feed::is_feed_key(key) {
                         store.erase_key(shard, key);
                     }
                     store.put(shard, key.clone(), value.clone());

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cdg_host::feed::is_feed_key;
 use cdg_host::store::WriteBatch;
 use cdg_node::{NodeId, ShardId, ShardRequest};
 use cdg_replication::Condition;
@@ -160,9 +161,14 @@ impl Disasters {
     fn restore_backup(&mut self, cluster: &mut Cluster) {
         tracing::info!("restoring the backup");
         self.promised_keys.clear();
+        // A restore begins a new change feed.
         for (shard, content) in (0..).zip(&self.backup) {
-            self.promised_keys
-                .extend(content.keys().map(|key| (shard, key.clone())));
+            self.promised_keys.extend(
+                content
+                    .keys()
+                    .filter(|key| !is_feed_key(key))
+                    .map(|key| (shard, key.clone())),
+            );
         }
         cluster.restore_backup(&self.backup);
         self.disk_copies.clear();

@@ -7,6 +7,7 @@
 pub mod cluster;
 mod disasters;
 mod faults;
+mod feed_check;
 mod simulation;
 mod summary;
 mod violation;

@@ -6,13 +6,14 @@ use std::panic;
 use std::time::Duration;
 
 use cdg_cache::CacheMetrics;
-use cdg_node::NodeMetrics;
+use cdg_node::{NodeMetrics, ShardId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{CacheOptions, Cluster, ClusterOptions};
+use crate::cluster::{CacheOptions, Cluster, ClusterOptions, ShardContent};
 use crate::disasters::Disasters;
 use crate::faults::FaultInjector;
+use crate::feed_check::check_feed;
 use crate::workload::Workload;
 use crate::{Check, Fault, Violation};
 
@@ -85,10 +86,16 @@ fn simulate_seed(seed: u64) -> Result<SeedReport, Violation> {
     let cluster = &mut Cluster::new(options);
     let workload = &mut Workload::new(cluster);
     let mut injector = FaultInjector::new(cluster);
-    run_fault_period(cluster, workload, &mut injector)?;
+    let copies = run_fault_period(cluster, workload, &mut injector)?;
     tracing::info!("ending all faults");
     injector.run_repairs(cluster, workload, Duration::MAX)?;
     workload.run_audit(cluster)?;
+    for (shard, earlier) in &copies {
+        let mut nodes = cluster.list_nodes().into_iter();
+        if let Some(later) = nodes.find_map(|node| cluster.read_shard(node, *shard)) {
+            check_feed(*shard, earlier, &later)?;
+        }
+    }
 
     let options = ClusterOptions {
         node_count: cluster.get_options().node_count.clamp(3, 4),
@@ -170,11 +177,13 @@ fn simulate_seed(seed: u64) -> Result<SeedReport, Violation> {
     })
 }
 
+/// Returns copies of shards from the times of the faults.
 fn run_fault_period(
     cluster: &mut Cluster,
     workload: &mut Workload,
     injector: &mut FaultInjector,
-) -> Result<(), Violation> {
+) -> Result<Vec<(ShardId, ShardContent)>, Violation> {
+    let mut copies = Vec::new();
     let count_acknowledgements = |workload: &Workload| {
         workload.get_acknowledged_delta_count() + workload.get_confirmed_probe_count()
     };
@@ -192,6 +201,9 @@ fn run_fault_period(
         if now >= fault_time
             || (is_after_acknowledgement && now + Duration::from_millis(150) >= fault_time)
         {
+            let shard = copies.len() as ShardId % cluster.get_options().shard_count;
+            let mut nodes = cluster.list_nodes().into_iter();
+            copies.extend(nodes.find_map(|node| Some((shard, cluster.read_shard(node, shard)?))));
             injector.inject_random_fault(cluster, workload)?;
             fault_time = draw_next_time(cluster, max_fault_interval_ms);
         }
@@ -200,5 +212,5 @@ fn run_fault_period(
             action_time = draw_next_time(cluster, MAX_ACTION_INTERVAL_MS);
         }
     }
-    Ok(())
+    Ok(copies)
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use cdg_wire::{ALL_PROJECTS, AccessRole};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::de::DeserializeOwned;
-use tantivy::collector::{Collector, DocSetCollector, FilterCollector, TopDocs};
+use tantivy::collector::{Collector, FilterCollector, TopDocs};
 use tantivy::query::{BooleanQuery, ConstScoreQuery, Occur, RangeQuery, TermQuery};
 use tantivy::schema::{Field, IndexRecordOption, Value};
 use tantivy::{DocAddress, Order, Searcher, TantivyDocument, Term};
@@ -17,7 +17,7 @@ use super::{END_TIME, Key, RECORD, START_TIME, Storage};
 use crate::words::list_words;
 use crate::{
     Answer, FileRecord, Filter, MAX_RESULT_COUNT, MessageRecord, Query, Result, Scope,
-    ThreadRecord, VersionCommits,
+    VersionCommits,
 };
 
 const MAX_MESSAGE_COUNT: usize = 1024;
@@ -108,15 +108,17 @@ fn read_record<T: DeserializeOwned>(searcher: &Searcher, address: DocAddress) ->
 }
 
 impl Storage {
-    pub fn list_threads(&self) -> Result<Vec<ThreadRecord>> {
-        let searcher = self.reader.searcher();
-        let addresses = BTreeSet::from_iter(
-            searcher.search(&match_key(Key::Kind, "thread"), &DocSetCollector)?,
-        );
-        addresses
-            .into_iter()
-            .map(|address| read_record(&searcher, address))
-            .collect()
+    pub(super) fn search_project_start_ms(&self, project: &str) -> Result<Option<u64>> {
+        let conditions = vec![
+            match_key(Key::Project, project),
+            match_key(Key::Kind, "thread"),
+        ];
+        let collector = TopDocs::with_limit(1).order_by_u64_field("start_time", Order::Asc);
+        let matches = self
+            .reader
+            .searcher()
+            .search(&BooleanQuery::intersection(conditions), &collector)?;
+        Ok(matches.first().and_then(|&(time_ms, _)| time_ms))
     }
 
     pub fn run_query(&self, scope: &Scope, query: &Query) -> Result<Answer> {

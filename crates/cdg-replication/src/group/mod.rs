@@ -332,7 +332,7 @@ impl Group {
         LogPosition { term, index }
     }
 
-    fn get_last_position(&self) -> LogPosition {
+    pub fn get_last_position(&self) -> LogPosition {
         self.get_position(self.raft.raft_log.last_index())
     }
 }

@@ -327,6 +327,10 @@ impl Replication {
         self.groups[shard as usize].is_readable()
     }
 
+    pub fn get_last_index(&self, shard: ShardId) -> u64 {
+        self.groups[shard as usize].get_last_position().index
+    }
+
     pub fn is_replica(&self, shard: ShardId) -> bool {
         self.groups[shard as usize].is_replica()
     }

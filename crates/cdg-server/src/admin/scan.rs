@@ -51,6 +51,12 @@ pub(crate) struct ScanRequest {
     pub restore_id: Option<u64>,
     /// With `restore_id`: the cluster version that the backup will name.
     pub backup_version: Version,
+    /// The range is part of the change feed, so the node need not find the key that follows `end`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_feed: bool,
+    /// The leader first starts an epoch of the change feed, unless the shard accepts no write now.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub starts_epoch: bool,
 }
 
 impl ScanRequest {

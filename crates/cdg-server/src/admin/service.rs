@@ -23,6 +23,7 @@ use crate::secret::append_certificate_pin;
 use crate::tokens::{self, TOKEN_SHARD};
 
 const MAX_REQUEST_BYTES: usize = 256 * 1024;
+const EPOCH_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 
 pub(crate) struct AdminService {
     pub node_id: NodeId,
@@ -264,10 +265,18 @@ impl AdminService {
                 "the node belongs to another restore of the cluster",
             ));
         }
+        if request.starts_epoch && request.backup_version >= Version::V4 {
+            let (shard, batch) = (request.shard, WriteBatch::default());
+            let write = self
+                .inbox
+                .execute_request(ShardRequest::Write { shard, batch });
+            // After a failure, the reader's cursor is the previous epoch, which only repeats marks.
+            drop(tokio::time::timeout(EPOCH_TIMEOUT, write).await);
+        }
         let scan = ShardRequest::Scan {
             shard: request.shard,
             start: request.start.clone().into(),
-            end: None,
+            end: (request.end.clone().filter(|_| request.is_feed)).map(Bytes::from),
             max_bytes: request
                 .max_bytes
                 .unwrap_or(usize::MAX)

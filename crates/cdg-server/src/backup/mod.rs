@@ -6,20 +6,22 @@
 //! retention-1.toml          the last requested number of generations to keep
 //! ```
 //!
-//! A manifest divides each shard's key space into pages. The next backup sends each page's digest to
-//! the shard's leader and downloads only the changed parts of the pages that differ. Generations
-//! share the other pages.
+//! A manifest divides each shard's key space into pages. The next backup learns from the shard's change
+//! feed which pages may differ, sends their digests to its leader, and downloads only their changed parts.
+//! Generations share the other pages.
 //!
 //! A backup is not one instant of the cluster. It holds everything that was acknowledged before it
 //! began, and a prefix of each thread's log, because logs are append-only and are read in order.
 //! It never holds an erasure without the deltas that were acknowledged before it.
 
+mod changes;
 mod ownership;
 mod page;
 mod redactions;
 mod repository;
 mod retention;
 mod scanner;
+mod verification;
 mod writer;
 
 use std::path::Path;

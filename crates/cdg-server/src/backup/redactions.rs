@@ -8,17 +8,13 @@ use cdg_host::{append_late_redactions, find_redacted_thread};
 use cdg_node::ShardId;
 
 use super::page::{apply_changes, list_entries};
-use super::repository::{PageReference, Repository};
+use super::repository::{PageReference, Repository, find_page_index};
 use crate::ServerError;
 
 /// Reads the stored `pages` of one shard.
 struct PageReader<'a> {
     repository: &'a Repository,
     pages: &'a [PageReference],
-}
-
-fn find_page_index(pages: &[PageReference], key: &[u8]) -> usize {
-    (pages.partition_point(|page| *page.start_key <= *key)).saturating_sub(1)
 }
 
 impl ShardReader for PageReader<'_> {

@@ -11,6 +11,7 @@ use cdg_node::ShardId;
 use cdg_wire::Version;
 use serde::{Deserialize, Serialize};
 
+use super::changes::FeedInterval;
 use super::page::{HEADER_BYTES, apply_changes, decode_base, decode_batch, encode_changes};
 use crate::admin::PageDigest;
 use crate::files::{
@@ -28,9 +29,12 @@ pub(super) struct Manifest {
     format_version: u32,
     /// Absent in format 1.
     pub source: Option<BackupSource>,
-    /// The pages of each shard in key order. They cover the whole key space.
+    /// The pages of each shard in key order. They cover the whole key space, except the change feed.
     pub shards: Vec<Vec<PageReference>>,
-    /// Covers `source` and `shards`. From format 4 on it also covers the version, so that an earlier
+    /// One for each shard, or none before cluster version 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub feed_intervals: Vec<Option<FeedInterval>>,
+    /// Covers `source`, `shards` and `feed_intervals`. From format 4 on it also covers the version, so that an earlier
     /// release can tell a later format from damage. Releases up to 0.3 wrote none.
     checksum: Option<PageDigest>,
 }
@@ -39,7 +43,15 @@ impl Manifest {
     fn compute_checksum(&self, format_version: u32) -> PageDigest {
         let content = match format_version {
             ..=3 => serde_json::to_vec(&(self.source, &self.shards)),
-            _ => serde_json::to_vec(&(format_version, self.source, &self.shards)),
+            _ if self.feed_intervals.is_empty() => {
+                serde_json::to_vec(&(format_version, self.source, &self.shards))
+            }
+            _ => serde_json::to_vec(&(
+                format_version,
+                self.source,
+                &self.shards,
+                &self.feed_intervals,
+            )),
         };
         PageDigest::compute(&content.expect("manifests are serializable"))
     }
@@ -66,6 +78,11 @@ pub(super) struct PageReference {
     pub digest: PageDigest,
     #[serde(default)]
     pub erased_blob_count: usize,
+}
+
+/// Returns the index of the page that holds `key`.
+pub(super) fn find_page_index(pages: &[PageReference], key: &[u8]) -> usize {
+    (pages.partition_point(|page| *page.start_key <= *key)).saturating_sub(1)
 }
 
 pub(super) struct Repository {
@@ -151,7 +168,9 @@ impl Repository {
         version: Version,
         source: BackupSource,
         shards: Vec<Vec<PageReference>>,
+        mut feed_intervals: Vec<Option<FeedInterval>>,
     ) -> Result<(), ServerError> {
+        feed_intervals.retain(|_| version >= Version::V4);
         // An interrupted run may have left pages whose directory entries are not durable.
         for prefix in 0..=u8::MAX {
             sync_directory(&self.get_prefix_directory(prefix))?;
@@ -160,6 +179,7 @@ impl Repository {
             format_version: version.0.into(),
             source: Some(source),
             shards,
+            feed_intervals,
             checksum: None,
         };
         manifest.checksum = Some(manifest.compute_checksum(manifest.format_version));
@@ -203,6 +223,11 @@ impl Repository {
                 Err(index) => pages.insert(index, page),
             }
         }
+    }
+
+    /// Returns `None` if the file of the page is missing or inaccessible.
+    pub fn get_file_bytes(&self, digest: PageDigest) -> Option<u64> {
+        Some(fs::metadata(self.get_page_path(digest)).ok()?.len())
     }
 
     pub fn read_page(&self, digest: PageDigest) -> Result<WriteBatch, ServerError> {
@@ -286,7 +311,10 @@ impl Repository {
             .into_iter()
             .partition(|digest| used_pages.contains_key(digest));
         // Erased data must leave with the last generation that held it, so no unused page stays as a base.
-        for digest in kept_digests {
+        for digest in kept_digests
+            .into_iter()
+            .filter(|_| !unused_digests.is_empty())
+        {
             self.detach_page(PageDigest(digest), &unused_digests)
                 .map_err(|source| ServerError::Pruning {
                     generation: used_pages[&digest],

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use cdg_host::feed::FEED_KEYS;
 use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_host::{ERASURE_VERSION_KEY, is_blob_erasure_key};
 use cdg_node::{ClusterStatus, ShardId};
@@ -13,11 +14,13 @@ use cdg_sync::SyncError;
 use cdg_wire::Version;
 use serde::Serialize;
 
+use super::changes::{FeedInterval, ShardChanges};
 use super::ownership::{check_damaged_owner, check_owner};
 use super::redactions::add_late_redactions;
 use super::repository::{BackupSource, PageReference, Repository};
 use super::retention::resolve_keep_count;
 use super::scanner::{ScanFunction, Scanner, create_scan_function};
+use super::verification::Verification;
 use crate::admin::{
     AdminClient, KnownContent, MAX_PAGE_BYTES, PageDigest, ScanRequest, create_decode_error,
 };
@@ -48,7 +51,7 @@ const SECTIONS: [Section; 4] = [
         end: Some(b"c"),
     },
     Section {
-        start: b"",
+        start: FEED_KEYS.end,
         end: Some(b"b"),
     },
 ];
@@ -63,6 +66,8 @@ pub struct BackupReport {
     pub generation: u64,
     pub page_count: usize,
     pub unchanged_page_count: usize,
+    /// The pages that the cluster has read. The change feed showed that the others are unchanged.
+    pub scanned_page_count: usize,
     pub downloaded_bytes: usize,
     /// The kept generations that cannot be restored, because their manifest is damaged.
     #[serde(skip)]
@@ -75,10 +80,19 @@ pub struct BackupReport {
 struct ShardWriter<'a> {
     scanner: &'a Scanner,
     repository: &'a Repository,
+    verification: &'a Verification,
+    changes: ShardChanges<'a>,
     shard: ShardId,
     /// The last value that was read, and when.
     erasure_version: Option<(Bytes, Instant)>,
     downloaded_bytes: usize,
+    scanned_page_count: usize,
+}
+
+/// What a manifest holds for each shard.
+struct GenerationCopy {
+    shards: Vec<Vec<PageReference>>,
+    feed_intervals: Vec<Option<FeedInterval>>,
 }
 
 /// One section of one shard.
@@ -91,21 +105,23 @@ struct SectionCopy {
 }
 
 /// Adds a generation to `directory`, then deletes all but the last `keep_count` generations.
-/// The directory's last `keep_count` is the default.
+/// The directory's last `keep_count` is the default. With `verifies_all`, it reads every page on both sides.
 pub fn create_backup(
     client: &mut AdminClient,
     directory: &Path,
     keep_count: Option<NonZeroUsize>,
+    verifies_all: bool,
 ) -> Result<BackupReport, ServerError> {
     let (source, status) = identify_source(client)?;
     let version = status.version.min(Version::LATEST);
     let _lock = lock_directory(directory)?;
     let repository = Repository::new(directory);
-    let (shards, mut report) = copy_generation(
+    let (copy, mut report) = copy_generation(
         &mut create_scan_function(client, status.restore_id, version),
         &repository,
         source,
         status.shards.len(),
+        verifies_all,
     )?;
     if identify_source(client)?.0 != source {
         let reason =
@@ -113,7 +129,13 @@ pub fn create_backup(
         return Err(SyncError::Unavailable(reason.into()).into());
     }
     let generation_count = repository.list_generations()?.len();
-    repository.write_manifest(report.generation, version, source, shards)?;
+    repository.write_manifest(
+        report.generation,
+        version,
+        source,
+        copy.shards,
+        copy.feed_intervals,
+    )?;
     let keep_count = resolve_keep_count(directory, keep_count, generation_count)?;
     report.damaged_generations = repository.prune_generations(keep_count)?;
     report.page_failures = repository.verify_older_generations(report.generation)?;
@@ -141,7 +163,8 @@ fn copy_generation(
     repository: &Repository,
     source: BackupSource,
     shard_count: usize,
-) -> Result<(Vec<Vec<PageReference>>, BackupReport), ServerError> {
+    verifies_all: bool,
+) -> Result<(GenerationCopy, BackupReport), ServerError> {
     let count_erased_blobs = |shards: &[Vec<PageReference>]| -> usize {
         shards
             .iter()
@@ -155,28 +178,47 @@ fn copy_generation(
         generation: generations.last().map_or(1, |last| last + 1),
         ..BackupReport::default()
     };
-    let (mut previous_shards, mut erased_blob_count) = (Vec::new(), 0);
+    let (mut previous_shards, mut previous_intervals, mut erased_blob_count) =
+        (Vec::new(), Vec::new(), 0);
     let last_intact_manifest = (generations.iter().rev())
         .find_map(|&generation| repository.read_intact_manifest(generation).transpose());
     if let Some(manifest) = last_intact_manifest.transpose()? {
         check_owner(scan_shards, repository, &manifest, source)?;
         if manifest.source == Some(source) {
             erased_blob_count = count_erased_blobs(&manifest.shards);
+            previous_intervals = manifest.feed_intervals;
         }
         previous_shards = manifest.shards;
     } else if let Some(&generation) = generations.last() {
         check_damaged_owner(repository, generation, source.cluster_id)?;
     }
     previous_shards.resize(shard_count, Vec::new());
-    repository.merge_unfinished_pages(&mut previous_shards);
+    previous_intervals.resize(shard_count, None);
+    let mut known_shards = previous_shards.clone();
+    repository.merge_unfinished_pages(&mut known_shards);
+    let previous_pages = previous_shards.iter().flatten();
+    let verification =
+        &Verification::new(repository, previous_pages, report.generation, verifies_all);
     let (scanner, mut shards) = (&Scanner::default(), vec![Vec::new(); shard_count]);
-    let mut writers = Vec::from_iter((0..shard_count as ShardId).map(|shard| ShardWriter {
-        scanner,
-        repository,
-        shard,
-        erasure_version: None,
-        downloaded_bytes: 0,
-    }));
+    let create_writer = async |(shard, (pages, interval))| {
+        Ok(ShardWriter {
+            scanner,
+            repository,
+            verification,
+            changes: ShardChanges::read(scanner, shard, pages, interval).await?,
+            shard,
+            erasure_version: None,
+            downloaded_bytes: 0,
+            scanned_page_count: 0,
+        })
+    };
+    let inputs = (0..).zip(
+        previous_shards
+            .iter()
+            .map(Vec::as_slice)
+            .zip(previous_intervals),
+    );
+    let mut writers = scanner.run_tasks(scan_shards, inputs.map(|input| create_writer(input)))?;
     let mut copy_section = |section, known_shards: &[Vec<PageReference>]| {
         let pairs = writers.iter_mut().zip(known_shards);
         scanner.run_tasks(
@@ -185,10 +227,7 @@ fn copy_generation(
         )
     };
     for section in &SECTIONS {
-        for (pages, copy) in shards
-            .iter_mut()
-            .zip(copy_section(section, &previous_shards)?)
-        {
+        for (pages, copy) in shards.iter_mut().zip(copy_section(section, &known_shards)?) {
             // The sections are in descending order of their keys.
             pages.splice(..0, copy.pages);
             report.unchanged_page_count += copy.unchanged_page_count;
@@ -202,7 +241,16 @@ fn copy_generation(
     }
     report.downloaded_bytes = writers.iter().map(|writer| writer.downloaded_bytes).sum();
     report.page_count = shards.iter().map(Vec::len).sum();
-    Ok((shards, report))
+    report.scanned_page_count = writers.iter().map(|writer| writer.scanned_page_count).sum();
+    let tasks = (writers.iter_mut()).map(async |writer| Ok(writer.changes.finish().await?));
+    let feed_intervals = scanner.run_tasks(scan_shards, tasks)?;
+    Ok((
+        GenerationCopy {
+            shards,
+            feed_intervals,
+        },
+        report,
+    ))
 }
 
 impl ShardWriter<'_> {
@@ -258,16 +306,31 @@ impl ShardWriter<'_> {
         previous_pages: &[PageReference],
     ) -> Result<SectionCopy, ServerError> {
         let mut copy = SectionCopy::default();
-        let mut next_key = Some(section.start.to_vec());
+        let (mut next_key, mut last_index) = (Some(section.start.to_vec()), None);
+        self.changes.mark_outdated();
         while let Some(start_key) =
             next_key.filter(|key| section.end.is_none_or(|end| &key[..] < end))
         {
             copy.scan_count += 1;
+            let (index, next_start) = self.changes.find_page(&start_key);
+            // A scan that has ended inside a page must continue there.
+            if last_index.replace(index) != Some(index)
+                && let Some(page) = self.changes.find_unchanged_page(index).await?
+                && self.verification.accept_page(self.repository, page)
+            {
+                copy.unchanged_page_count += 1;
+                copy.pages.push(PageReference { start_key, ..*page });
+                next_key = next_start.map(Vec::from);
+                continue;
+            }
+            self.changes.mark_outdated();
+            self.scanned_page_count += 1;
             let next_index = previous_pages.partition_point(|page| page.start_key <= start_key);
             let end = previous_pages
                 .get(next_index)
                 .map(|page| &page.start_key[..])
                 .into_iter()
+                .chain(next_start)
                 .chain(section.end)
                 .min();
             // A damaged or missing page is downloaded again instead of being inherited.
@@ -349,344 +412,4 @@ impl ShardWriter<'_> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use cdg_node::Page;
-    use rand::rngs::StdRng;
-    use rand::{Rng, SeedableRng};
-
-    use super::*;
-    use crate::admin::ScanPage;
-    use crate::backup::Backup;
-
-    type Model = BTreeMap<Bytes, Bytes>;
-
-    fn scan_model(model: &Model, request: &ScanRequest) -> ScanPage {
-        let mut page = Page {
-            entries: Vec::new(),
-            next_key: None,
-        };
-        let mut byte_count = 0;
-        for (key, value) in model.range(Bytes::from(request.start.clone())..) {
-            if byte_count >= MAX_PAGE_BYTES {
-                page.next_key = Some(key.clone());
-                break;
-            }
-            byte_count += value.len();
-            page.entries.push((key.clone(), value.clone()));
-        }
-        ScanPage::new(page, request)
-    }
-
-    fn write_generation(
-        scan_shard: &mut dyn FnMut(ScanRequest) -> Result<ScanPage, SyncError>,
-        repository: &Repository,
-        shard_count: usize,
-    ) -> Result<BackupReport, ServerError> {
-        let source = BackupSource {
-            cluster_id: ClusterId([1; 16]),
-            timeline: 0,
-        };
-        let (shards, report) = copy_generation(
-            &mut |requests| requests.into_iter().map(&mut *scan_shard).collect(),
-            repository,
-            source,
-            shard_count,
-        )?;
-        repository
-            .write_manifest(report.generation, Version::LATEST, source, shards)
-            .map(|()| report)
-    }
-
-    fn back_up_model(model: &Model, directory: &Path) -> BackupReport {
-        write_generation(
-            &mut |request| Ok(scan_model(model, &request)),
-            &Repository::new(directory),
-            1,
-        )
-        .unwrap()
-    }
-
-    fn restore_model(directory: &Path, generation: u64) -> Result<Model, ServerError> {
-        let mut model = Model::new();
-        for page in Backup::open(directory, Some(generation))?.read_pages() {
-            for operation in page?.1.operations {
-                let WriteOperation::Put { key, value } = operation else {
-                    panic!("expected a put")
-                };
-                assert!(model.insert(key, value).is_none(), "a key is in two pages");
-            }
-        }
-        Ok(model)
-    }
-
-    fn insert_random_entries(model: &mut Model, entry_count: usize, random: &mut StdRng) {
-        for _ in 0..entry_count {
-            let key = vec![
-                random.random_range(b'a'..=b'y'),
-                random.random(),
-                random.random(),
-            ];
-            let value = vec![random.random(); random.random_range(0..100_000)];
-            model.insert(key.into(), value.into());
-        }
-    }
-
-    #[test]
-    fn every_kept_generation_restores_its_own_content() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut random = StdRng::seed_from_u64(1);
-        let mut history = vec![Model::new()];
-        for generation in 1..=6 {
-            let mut model = history.last().unwrap().clone();
-            model.retain(|_, _| random.random_bool(0.97));
-            insert_random_entries(&mut model, 100 / generation, &mut random);
-            assert_eq!(
-                back_up_model(&model, directory.path()).generation,
-                generation as u64
-            );
-            Repository::new(directory.path())
-                .prune_generations(3)
-                .unwrap();
-            history.push(model);
-        }
-        assert!(restore_model(directory.path(), 3).is_err());
-        for generation in 4..=6 {
-            assert!(
-                restore_model(directory.path(), generation).unwrap()
-                    == history[generation as usize]
-            );
-        }
-    }
-
-    #[test]
-    fn only_changed_and_damaged_pages_are_downloaded() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut random = StdRng::seed_from_u64(2);
-        let mut model = Model::new();
-        insert_random_entries(&mut model, 200, &mut random);
-        back_up_model(&model, directory.path());
-        assert_eq!(back_up_model(&model, directory.path()).downloaded_bytes, 0);
-
-        insert_random_entries(&mut model, 1, &mut random);
-        assert!(
-            (1..MAX_PAGE_BYTES).contains(&back_up_model(&model, directory.path()).downloaded_bytes)
-        );
-
-        let digest = hex::encode(
-            Repository::new(directory.path())
-                .read_manifest(3)
-                .unwrap()
-                .shards[0][1]
-                .digest
-                .0,
-        );
-        std::fs::write(
-            directory
-                .path()
-                .join(format!("pages/{}/{digest}", &digest[..2])),
-            "damaged",
-        )
-        .unwrap();
-        assert!(restore_model(directory.path(), 3).is_err());
-        back_up_model(&model, directory.path());
-        assert!(restore_model(directory.path(), 4).unwrap() == model);
-    }
-
-    #[test]
-    fn damaged_manifest_does_not_count_as_a_kept_generation() {
-        let directory = tempfile::tempdir().unwrap();
-        let (directory, repository) = (directory.path(), Repository::new(directory.path()));
-        back_up_model(&create_log(1), directory);
-        back_up_model(&create_log(2), directory);
-        let path = directory.join("generations/2.json");
-        let content = std::fs::read(&path).unwrap();
-        std::fs::write(&path, [b"\xff", &content[1..]].concat()).unwrap();
-        assert!(Backup::open(directory, None).is_err());
-        assert_eq!(back_up_model(&create_log(3), directory).generation, 3);
-        assert_eq!(repository.prune_generations(2).unwrap(), [2]);
-        std::fs::write(&path, content).unwrap();
-        for generation in 1..=3 {
-            assert!(restore_model(directory, generation).unwrap() == create_log(generation as u8));
-        }
-        std::fs::write(&path, r#"{"format_version": 5}"#).unwrap();
-        repository.prune_generations(2).unwrap_err();
-    }
-
-    #[test]
-    fn directory_without_an_intact_manifest_is_used_only_by_the_cluster_that_it_names() {
-        for (cluster_id, is_owner) in [("01", true), ("02", false)] {
-            let directory = tempfile::tempdir().unwrap();
-            back_up_model(&create_log(1), directory.path());
-            let content = format!(r#"?"cluster_id":"{}""#, cluster_id.repeat(16));
-            std::fs::write(directory.path().join("generations/1.json"), content).unwrap();
-            let mut scan_shard = |request| Ok(scan_model(&create_log(1), &request));
-            let result = write_generation(&mut scan_shard, &Repository::new(directory.path()), 1);
-            assert_eq!(result.is_ok(), is_owner);
-        }
-    }
-
-    #[test]
-    fn logs_are_copied_before_the_catalog_and_the_blobs_of_any_shard() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut start_keys = Vec::new();
-        let mut scan_shard = |request: ScanRequest| {
-            start_keys.push(String::from_utf8(request.start.clone()).unwrap());
-            Ok(scan_model(&Model::new(), &request))
-        };
-        write_generation(&mut scan_shard, &Repository::new(directory.path()), 2).unwrap();
-        start_keys.retain(|key| key.as_bytes() != ERASURE_VERSION_KEY);
-        assert_eq!(start_keys, ["t", "t", "c", "c", "b", "b", "", ""]);
-    }
-
-    #[test]
-    fn round_trips_do_not_grow_with_the_shard_count() {
-        let directory = tempfile::tempdir().unwrap();
-        let source = BackupSource {
-            cluster_id: ClusterId([1; 16]),
-            timeline: 0,
-        };
-        let mut batch_sizes = Vec::new();
-        let mut scan_shards = |requests: Vec<ScanRequest>| {
-            batch_sizes.push(requests.len());
-            Ok(requests
-                .iter()
-                .map(|request| scan_model(&create_log(1), request))
-                .collect())
-        };
-        copy_generation(
-            &mut scan_shards,
-            &Repository::new(directory.path()),
-            source,
-            40,
-        )
-        .unwrap();
-        assert_eq!(batch_sizes, [40; 1 + SECTIONS.len()]);
-    }
-
-    #[test]
-    fn interrupted_backup_resumes_and_notices_changes() {
-        let (directory, mut model) = (tempfile::tempdir().unwrap(), create_log(100));
-        let mut scan_shard = |request: ScanRequest| match request.start[..] {
-            [b't', 80..=99] => Err(SyncError::Unavailable("interrupted".into())),
-            _ => Ok(scan_model(&model, &request)),
-        };
-        write_generation(&mut scan_shard, &Repository::new(directory.path()), 1).unwrap_err();
-        model.insert(vec![b't', 3].into(), "***".into());
-        let byte_count = back_up_model(&model, directory.path()).downloaded_bytes;
-        assert!(byte_count < 1_000_000, "{byte_count} of 5,000,000 bytes");
-        assert!(restore_model(directory.path(), 1).unwrap() == model);
-    }
-
-    fn create_log(length: u8) -> Model {
-        (0..length)
-            .map(|offset| (vec![b't', offset].into(), vec![0; 50_000].into()))
-            .collect()
-    }
-
-    /// Backs up a shard that changes from `before` to `after` once its first log page is read, and
-    /// returns the restored content.
-    fn back_up_changing_model(before: &Model, after: &Model, directory: &Path) -> Model {
-        let mut model = before;
-        let mut scan_shard = |request: ScanRequest| {
-            let page = scan_model(model, &request);
-            if request.start == b"t" && matches!(request.known, KnownContent::Spans(_)) {
-                model = after;
-            }
-            Ok(page)
-        };
-        let report = write_generation(&mut scan_shard, &Repository::new(directory), 1).unwrap();
-        restore_model(directory, report.generation).unwrap()
-    }
-
-    #[test]
-    fn log_that_regrows_past_an_old_page_boundary_has_no_gap() {
-        let directory = tempfile::tempdir().unwrap();
-        back_up_model(&create_log(100), directory.path());
-        assert!(
-            back_up_changing_model(&create_log(2), &create_log(100), directory.path())
-                == create_log(2)
-        );
-    }
-
-    #[test]
-    fn backup_ends_although_erasures_never_pause() {
-        // A section of several pages has no consistent copy.
-        for (log_length, expects_success) in [(2, true), (30, false)] {
-            let (directory, mut model) = (tempfile::tempdir().unwrap(), create_log(log_length));
-            let mut scan_shard = |request: ScanRequest| {
-                let key = Bytes::from(format!("Bproject\0rblob{}", model.len()));
-                model.extend([
-                    (key.clone(), Bytes::new()),
-                    (ERASURE_VERSION_KEY.into(), key),
-                ]);
-                Ok(scan_model(&model, &request))
-            };
-            let result = write_generation(&mut scan_shard, &Repository::new(directory.path()), 1);
-            assert_eq!(result.is_ok(), expects_success);
-        }
-    }
-
-    /// Returns the concatenated files of all pages.
-    fn read_page_files(directory: &Path) -> Vec<u8> {
-        let list_paths =
-            |path: std::path::PathBuf| path.read_dir().unwrap().map(|entry| entry.unwrap().path());
-        let paths = list_paths(directory.join("pages")).flat_map(list_paths);
-        paths
-            .flat_map(|path| std::fs::read(path).unwrap())
-            .collect()
-    }
-
-    #[test]
-    fn erased_value_leaves_with_the_last_generation_that_held_it() {
-        let (directory, mut model) = (tempfile::tempdir().unwrap(), create_log(3));
-        for value in ["secret", "******", "later"] {
-            model.insert("u".into(), value.into());
-            back_up_model(&model, directory.path());
-        }
-        for (keep_count, expects_secret) in [(3, true), (2, false)] {
-            Repository::new(directory.path())
-                .prune_generations(keep_count)
-                .unwrap();
-            let files = read_page_files(directory.path());
-            assert_eq!(
-                files.windows(6).any(|bytes| bytes == b"secret"),
-                expects_secret
-            );
-            assert!(restore_model(directory.path(), 3).unwrap() == model);
-        }
-    }
-
-    #[test]
-    fn growth_of_many_logs_downloads_and_stores_little_more_than_the_new_entries() {
-        let directory = tempfile::tempdir().unwrap();
-        let create_logs = |length: u8| -> Model {
-            let keys = (0..50)
-                .flat_map(|thread| (0..length).map(move |offset| vec![b't', thread, offset]));
-            keys.map(|key| (key.into(), vec![0; 1000].into())).collect()
-        };
-        back_up_model(&create_logs(100), directory.path());
-        let stored_bytes = read_page_files(directory.path()).len();
-        let downloaded_bytes = back_up_model(&create_logs(110), directory.path()).downloaded_bytes;
-        for byte_count in [
-            downloaded_bytes,
-            read_page_files(directory.path()).len() - stored_bytes,
-        ] {
-            assert!(
-                byte_count < 750_000,
-                "{byte_count} bytes for 500,000 new ones"
-            );
-        }
-        assert!(restore_model(directory.path(), 2).unwrap() == create_logs(110));
-    }
-
-    #[test]
-    fn redaction_between_two_pages_is_copied_completely() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut redacted = create_log(101);
-        redacted.insert(vec![b't', 0].into(), "***".into());
-        redacted.insert(ERASURE_VERSION_KEY.into(), "1".into());
-        assert!(back_up_changing_model(&create_log(100), &redacted, directory.path()) == redacted);
-    }
-}
+mod tests;

@@ -1,6 +1,6 @@
 //! Runs the index worker, and reports the changes of local storage to it and to the redaction scan.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::os::unix::fs::PermissionsExt;
@@ -8,8 +8,9 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cdg_host::{ThreadRevision, read_log_page};
-use cdg_index::{Answer, Query, Scope, WorkerInput, WorkerOutput};
+use cdg_host::feed::FeedCursor;
+use cdg_host::{RevisionRequest, read_log_page};
+use cdg_index::{Answer, Query, Scope, ShardState, WorkerInput, WorkerOutput};
 use cdg_node::ThreadChanges;
 use cdg_replication::Condition;
 use cdg_wire::{ShardId, ThreadName, get_thread_shard};
@@ -34,9 +35,8 @@ const WORKER_TIMEOUT: Duration = Duration::from_secs(600);
 const BUSY_THREAD_COUNT: usize = 32;
 const BUSY_BYTES: usize = MIB;
 const BUSY_TIME: Duration = Duration::from_secs(3);
-/// While the node is busy, it lists large shards for at most one part in this many of the time.
-const BUSY_LISTING_FACTOR: u32 = 4;
-const UNPACED_LISTING_TIME: Duration = Duration::from_millis(10);
+const MAX_LOG_RESPONSE_BYTES: usize = 4 * MIB;
+const PAGE_THREAD_COUNT: usize = 1024;
 
 pub(super) struct QueuedQuery {
     pub scope: Scope,
@@ -143,18 +143,17 @@ async fn serve_worker(
         .stderr(Stdio::null());
     let mut child = command.process_group(0).spawn()?;
     let (answer_sender, answers) = mpsc::channel(1);
-    let (read_sender, log_reads) = mpsc::channel(1);
+    // The worker has at most one unanswered read of each kind.
+    let (read_sender, reads) = mpsc::channel(2);
     let mut worker = WorkerProcess {
         input: child.stdin.take().expect("stdin is piped"),
         answers,
-        log_reads,
-        shard_count: config.shard_count,
-        listed_shards: BTreeSet::new(),
-        absent_shards: BTreeSet::new(),
+        reads,
+        shard_states: vec![None; config.shard_count as usize],
+        head_shard: 0,
         reported_erasure_version: None,
         downloaded_bytes: 0,
         idle_time: Instant::now(),
-        next_listing_time: Instant::now(),
     };
     let output = child.stdout.take().expect("stdout is piped");
     let result = tokio::select! {
@@ -172,7 +171,7 @@ async fn dispatch_outputs(
     mut output: ChildStdout,
     counters: &Counters,
     answers: mpsc::Sender<Box<Answer>>,
-    log_reads: mpsc::Sender<(String, u64)>,
+    reads: mpsc::Sender<WorkerRead>,
 ) -> io::Result<Infallible> {
     loop {
         let mut bytes = vec![0; output.read_u32().await? as usize];
@@ -189,28 +188,33 @@ async fn dispatch_outputs(
             WorkerOutput::FailedThread(thread) => {
                 tracing::warn!(%thread, "failed to index a thread")
             }
-            WorkerOutput::ReadLog { thread, offset } => log_reads
-                .try_send((thread, offset))
+            WorkerOutput::ReadLogs(positions) => reads
+                .try_send(WorkerRead::Logs(positions))
+                .map_err(io::Error::other)?,
+            WorkerOutput::ReadRevisions(shard, request) => reads
+                .try_send(WorkerRead::Revisions(shard, request))
                 .map_err(io::Error::other)?,
         }
     }
 }
 
+enum WorkerRead {
+    Logs(Vec<(String, u64)>),
+    Revisions(ShardId, RevisionRequest),
+}
+
 struct WorkerProcess {
     input: ChildStdin,
     answers: mpsc::Receiver<Box<Answer>>,
-    /// A thread and a log offset.
-    log_reads: mpsc::Receiver<(String, u64)>,
-    shard_count: u32,
-    /// The shards whose threads the worker knows.
-    listed_shards: BTreeSet<ShardId>,
-    /// The shards without a local replica. Their redactions never arrive, so their records are erased.
-    absent_shards: BTreeSet<ShardId>,
+    reads: mpsc::Receiver<WorkerRead>,
+    /// What the worker knows, indexed by shard ID.
+    shard_states: Vec<Option<ShardState>>,
+    /// The shard whose change feed the last poll has read.
+    head_shard: ShardId,
     reported_erasure_version: Option<u64>,
     /// The node's total at the last poll.
     downloaded_bytes: u64,
     idle_time: Instant,
-    next_listing_time: Instant,
 }
 
 impl WorkerProcess {
@@ -224,19 +228,34 @@ impl WorkerProcess {
         let token = config.get_member_secrets().derive_node_token();
         let settings = serde_json::to_string(&(config, token))? + "\n";
         self.input.write_all(settings.as_bytes()).await?;
-        let mut poll_time = Instant::now();
+        let [mut poll_time, mut head_time] = [Instant::now(); 2];
         loop {
             let query = tokio::select! {
                 Some(query) = queries.recv() => Some(query),
                 () = sleep_until(poll_time.into()) => None,
-                Some((thread, offset)) = self.log_reads.recv() => {
-                    timeout(WORKER_TIMEOUT, self.send_log_page(inbox, &thread, offset)).await??;
+                Some(read) = self.reads.recv() => {
+                    timeout(WORKER_TIMEOUT, self.answer_read(inbox, read)).await??;
                     continue;
                 }
             };
             let step = async {
-                let has_listed = self.report_changes(inbox, buffer).await?;
-                poll_time = Instant::now() + POLL_INTERVAL * u32::from(!has_listed);
+                // The changes that are reported next include all from before this head.
+                let is_head_due = Instant::now() >= head_time;
+                let head = match is_head_due {
+                    true => self.read_next_head(inbox).await,
+                    false => None,
+                };
+                head_time = if is_head_due {
+                    Instant::now() + POLL_INTERVAL
+                } else {
+                    head_time
+                };
+                self.report_changes(inbox, buffer).await?;
+                if let Some(head) = head {
+                    self.send_input(WorkerInput::FeedHead(self.head_shard, head))
+                        .await?;
+                }
+                poll_time = Instant::now() + POLL_INTERVAL;
                 match query.filter(|query| !query.reply.is_closed()) {
                     Some(query) => self.run_query(query).await,
                     None => Ok(()),
@@ -250,64 +269,127 @@ impl WorkerProcess {
         self.input.write_all(&input.encode_frame()).await
     }
 
-    async fn send_log_page(&mut self, inbox: &Inbox, thread: &str, offset: u64) -> io::Result<()> {
-        let thread: ThreadName = thread.parse().map_err(io::Error::other)?;
-        let (shard, name) = (get_thread_shard(&thread, self.shard_count), thread.clone());
-        let page = inbox.read_shard(shard, move |reader| {
-            read_log_page(reader, shard, &name, offset)
+    /// Reads the newest epoch of one shard after the other.
+    async fn read_next_head(&mut self, inbox: &Inbox) -> Option<FeedCursor> {
+        let shard_count = self.shard_states.len() as ShardId;
+        let mut shards = (self.head_shard + 1..shard_count).chain(0..=self.head_shard);
+        let shard = shards
+            .find(|&shard| self.shard_states[shard as usize] == Some(ShardState::Readable))?;
+        self.head_shard = shard;
+        let head = inbox.read_shard(shard, move |reader| FeedCursor::read_head(reader, shard));
+        head.await.ok()?
+    }
+
+    /// No change is reported during a read, so a page is not older than the reported changes.
+    async fn answer_read(&mut self, inbox: &Inbox, read: WorkerRead) -> io::Result<()> {
+        match read {
+            WorkerRead::Logs(positions) => self.send_log_pages(inbox, positions).await,
+            WorkerRead::Revisions(shard, request) => {
+                let page = inbox.read_shard(shard, move |reader| {
+                    request.read_page(reader, shard, PAGE_THREAD_COUNT)
+                });
+                self.send_input(WorkerInput::RevisionPage(page.await.ok()))
+                    .await
+            }
+        }
+    }
+
+    async fn send_log_pages(
+        &mut self,
+        inbox: &Inbox,
+        positions: Vec<(String, u64)>,
+    ) -> io::Result<()> {
+        let mut reads = Vec::new();
+        for (name, offset) in positions {
+            let thread: ThreadName = name.parse().map_err(io::Error::other)?;
+            reads.push((
+                get_thread_shard(&thread, self.shard_states.len() as u32),
+                thread,
+                offset,
+            ));
+        }
+        let shards = BTreeSet::from_iter(reads.iter().map(|&(shard, ..)| shard));
+        let readers = inbox.call_node(move |node| {
+            let shards = Vec::from_iter(
+                shards
+                    .into_iter()
+                    .filter(|&shard| node.is_readable(shard) && !node.lacks_replica(shard)),
+            );
+            BTreeMap::from_iter(
+                shards
+                    .into_iter()
+                    .map(|shard| (shard, node.create_reader(shard))),
+            )
         });
-        let page = page.await;
-        if let Ok(None) = page {
+        let mut readers = readers.await.unwrap_or_default();
+        let read_pages = move || {
+            let (mut pages, mut unmigrated_threads, mut byte_count) = (Vec::new(), Vec::new(), 0);
+            for (shard, thread, offset) in reads {
+                let page = (readers.get_mut(&shard))
+                    .and_then(|reader| read_log_page(reader, shard, &thread, offset).ok());
+                unmigrated_threads.extend(matches!(page, Some(None)).then_some(thread));
+                let page = page.flatten();
+                byte_count += page
+                    .iter()
+                    .flatten()
+                    .map(|entry| entry.chunk.len())
+                    .sum::<usize>();
+                pages.push(page);
+                if byte_count >= MAX_LOG_RESPONSE_BYTES {
+                    break;
+                }
+            }
+            (pages, unmigrated_threads)
+        };
+        let (pages, unmigrated_threads) = tokio::task::spawn_blocking(read_pages).await?;
+        for thread in unmigrated_threads {
             inbox.push_event(Event::Call(Box::new(move |node| {
                 node.request_migration(&thread)
             })));
         }
-        self.send_input(WorkerInput::LogPage(page.ok().flatten()))
-            .await
+        self.send_input(WorkerInput::LogPages(pages)).await
     }
 
-    /// Also lists one shard that the worker does not know, and returns whether there was one.
     async fn report_changes(
         &mut self,
         inbox: &Inbox,
         buffer: &Arc<ChangeBuffer>,
-    ) -> io::Result<bool> {
-        let (shard_count, mut listed_shards) =
-            (self.shard_count, std::mem::take(&mut self.listed_shards));
-        let node_buffer = buffer.clone();
+    ) -> io::Result<()> {
+        let (shard_count, node_buffer) = (self.shard_states.len() as u32, buffer.clone());
         let poll = inbox.call_node(move |node| {
             node_buffer.add_changes(node.take_thread_changes());
-            let changes = node_buffer.changes.lock().replace(ThreadChanges::default());
-            listed_shards.retain(|shard| {
-                changes
-                    .as_ref()
-                    .is_some_and(|changes| !changes.replaced_shards.contains(shard))
-                    && !node.lacks_replica(*shard)
-            });
-            let unlisted = (0..shard_count).find(|shard| {
-                !listed_shards.contains(shard)
-                    && node.is_readable(*shard)
-                    && !node.lacks_replica(*shard)
-            });
-            let is_complete = (0..shard_count)
-                .all(|shard| listed_shards.contains(&shard) || node.lacks_replica(shard));
+            let get_state = |shard| match node.lacks_replica(shard) {
+                true => Some(ShardState::Absent),
+                false => node.is_readable(shard).then_some(ShardState::Readable),
+            };
             (
-                is_complete.then(|| node.get_erasure_version()),
-                changes.unwrap_or_default(),
-                listed_shards,
-                BTreeSet::from_iter((0..shard_count).filter(|&shard| node.lacks_replica(shard))),
-                unlisted,
+                node_buffer.changes.lock().replace(ThreadChanges::default()),
+                Vec::from_iter((0..shard_count).map(get_state)),
+                node.get_erasure_version(),
                 node.get_downloaded_bytes(),
+                node.get_replication()
+                    .has_condition(Condition::LowDiskSpace),
             )
         });
-        let (
-            erasure_version,
-            changes,
-            listed_shards,
-            absent_shards,
-            unlisted_shard,
-            downloaded_bytes,
-        ) = poll.await.map_err(io::Error::other)?;
+        let (changes, states, erasure_version, downloaded_bytes, is_disk_low) =
+            poll.await.map_err(io::Error::other)?;
+        let (is_reopened, changes) = (changes.is_none(), changes.unwrap_or_default());
+        for (shard, state) in (0..).zip(states) {
+            let known_state = self.shard_states[shard as usize];
+            let is_replaced = changes.replaced_shards.contains(&shard)
+                || (is_reopened && known_state.is_some())
+                || (known_state == Some(ShardState::Absent) && state != known_state);
+            for state in is_replaced
+                .then_some(ShardState::Replaced)
+                .into_iter()
+                .chain(state)
+            {
+                if self.shard_states[shard as usize].replace(state) != Some(state) {
+                    self.send_input(WorkerInput::ShardState(shard, state))
+                        .await?;
+                }
+            }
+        }
         let previous_bytes = std::mem::replace(&mut self.downloaded_bytes, downloaded_bytes);
         let byte_count =
             changes.written_bytes + downloaded_bytes.saturating_sub(previous_bytes) as usize;
@@ -315,72 +397,44 @@ impl WorkerProcess {
             self.idle_time = Instant::now() + BUSY_TIME;
         }
         *buffer.idle_time.lock() = self.idle_time;
-        for shard in &absent_shards - &self.absent_shards {
-            self.send_input(WorkerInput::Listing(shard, Vec::new()))
-                .await?;
-        }
-        self.absent_shards = absent_shards;
-        let is_listed = |name: &str| {
+        let is_readable = |name: &str| {
+            let get_state = |name| self.shard_states[get_thread_shard(&name, shard_count) as usize];
             name.parse()
-                .is_ok_and(|name| listed_shards.contains(&get_thread_shard(&name, shard_count)))
+                .is_ok_and(|name| get_state(name) == Some(ShardState::Readable))
         };
         let threads = changes
             .threads
             .into_iter()
-            .filter(|(name, _)| is_listed(name))
-            .collect();
-        self.listed_shards = listed_shards;
-        let is_disk_low = inbox.call_node(|node| {
-            node.get_replication()
-                .has_condition(Condition::LowDiskSpace)
-        });
-        let is_disk_low = is_disk_low.await.map_err(io::Error::other)?;
+            .filter(|(name, _)| is_readable(name));
         self.send_input(WorkerInput::Changes {
-            threads,
+            threads: threads.collect(),
             is_disk_low,
             is_node_busy: Instant::now() < self.idle_time,
         })
         .await?;
-        if let Some(version) = erasure_version
-            && self.reported_erasure_version.replace(version) != erasure_version
+        let is_complete = (self.shard_states.iter())
+            .all(|state| matches!(state, Some(ShardState::Readable | ShardState::Absent)));
+        if is_complete
+            && self.reported_erasure_version.replace(erasure_version) != Some(erasure_version)
         {
-            self.send_input(WorkerInput::ConfirmErasures(version))
+            self.send_input(WorkerInput::ConfirmErasures(erasure_version))
                 .await?;
         }
-        let start_time = Instant::now();
-        let is_paused = start_time < self.next_listing_time.min(self.idle_time);
-        let Some(shard) = unlisted_shard.filter(|_| !is_paused) else {
-            return Ok(false);
-        };
-        // The next poll reports every change since this one, so the snapshot may be newer than it.
-        let listing = inbox.read_shard(shard, move |reader| {
-            ThreadRevision::list_threads(reader, shard)
-        });
-        let Ok(threads) = listing.await else {
-            return Ok(false);
-        };
-        self.next_listing_time = start_time
-            + start_time.elapsed().saturating_sub(UNPACED_LISTING_TIME) * BUSY_LISTING_FACTOR;
-        self.send_input(WorkerInput::Listing(shard, threads))
-            .await?;
-        Ok(self.listed_shards.insert(shard))
+        Ok(())
     }
 
     async fn run_query(
         &mut self,
         QueuedQuery {
-            mut scope,
+            scope,
             query,
             reply,
         }: QueuedQuery,
     ) -> io::Result<()> {
-        let missing_shards = &scope.shards - &self.listed_shards;
-        scope.shards = &scope.shards & &self.listed_shards;
         self.send_input(WorkerInput::Query(scope, query.into()))
             .await?;
-        let mut answer = *(self.answers.recv().await).ok_or(io::ErrorKind::UnexpectedEof)?;
-        answer.coverage.missing_shards = missing_shards;
-        drop(reply.send(answer));
+        let answer = (self.answers.recv().await).ok_or(io::ErrorKind::UnexpectedEof)?;
+        drop(reply.send(*answer));
         Ok(())
     }
 }

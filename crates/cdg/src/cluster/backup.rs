@@ -17,6 +17,9 @@ pub struct Arguments {
     /// as many as it has; never fewer than 7]
     #[arg(long)]
     keep: Option<NonZeroUsize>,
+    /// Read every stored page, and compare it with the cluster, instead of a thirtieth of the unchanged ones
+    #[arg(long)]
+    verify_all: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -26,7 +29,12 @@ pub struct Arguments {
 
 pub fn run_backup(arguments: Arguments) -> Result<()> {
     let mut client = arguments.connection.create_admin_client()?;
-    let report = create_backup(&mut client, &arguments.directory, arguments.keep)?;
+    let report = create_backup(
+        &mut client,
+        &arguments.directory,
+        arguments.keep,
+        arguments.verify_all,
+    )?;
     for generation in &report.damaged_generations {
         eprintln!("warning: generation {generation} cannot be restored: its manifest is damaged");
     }
