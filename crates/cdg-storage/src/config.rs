@@ -18,6 +18,8 @@ pub struct StorageConfig {
     pub segment_bytes: usize,
     /// Values of at least this size move to sealed files, which compactions never rewrite.
     pub sealed_value_bytes: usize,
+    /// With more files, a manifest of version 4 moves their descriptions to an append-only list.
+    pub max_manifest_file_count: usize,
     /// The free space that is kept for erasures, compactions and administrative writes.
     pub reserve_bytes: usize,
     /// The memory budget for decoded blocks.
@@ -37,6 +39,7 @@ impl Default for StorageConfig {
             block_bytes: 8 * KIB,
             segment_bytes: 128 * MIB,
             sealed_value_bytes: 2560,
+            max_manifest_file_count: 1024,
             reserve_bytes: 1024 * MIB,
             block_cache_bytes: 64 * MIB,
             scrub_bytes_per_tick: 64 * MIB,
@@ -74,6 +77,7 @@ impl StorageConfig {
             block_bytes: 128,
             segment_bytes: 2 * KIB,
             sealed_value_bytes: 72,
+            max_manifest_file_count: 1,
             reserve_bytes: 64 * KIB,
             block_cache_bytes: 8 * KIB,
             scrub_bytes_per_tick: 16 * KIB,

@@ -21,6 +21,7 @@ pub(crate) enum FileName {
     /// An obsolete log file that the next one overwrites.
     SpareLog,
     Segment(u64),
+    FileList(u64),
     /// A file of a corrupt directory that has not been repaired yet.
     Quarantined(String),
 }
@@ -33,6 +34,7 @@ impl fmt::Display for FileName {
             Self::Log(number) => write!(formatter, "{number:010}.log"),
             Self::SpareLog => formatter.write_str("log.spare"),
             Self::Segment(number) => write!(formatter, "{number:010}.segment"),
+            Self::FileList(number) => write!(formatter, "{number:010}.files"),
             Self::Quarantined(stem) => write!(formatter, "{stem}.quarantined"),
         }
     }
@@ -46,6 +48,7 @@ impl FileName {
             Some((stem, "log")) => Self::Log(stem.parse().ok()?),
             Some((_, "spare")) => Self::SpareLog,
             Some((stem, "segment")) => Self::Segment(stem.parse().ok()?),
+            Some((stem, "files")) => Self::FileList(stem.parse().ok()?),
             Some((stem, "quarantined")) => Self::Quarantined(stem.to_owned()),
             Some(_) => return None,
         };
@@ -170,6 +173,15 @@ impl File {
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let result = self.handle.write_at(offset, bytes);
         result.map_err(|error| StorageError::from_write(&self.name, error))
+    }
+
+    /// Writes and syncs `bytes` in steps of [`SYNC_INTERVAL_BYTES`].
+    pub fn write_durably(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        for (index, part) in bytes.chunks(SYNC_INTERVAL_BYTES).enumerate() {
+            self.write_at(offset + (index * SYNC_INTERVAL_BYTES) as u64, part)?;
+            self.sync_data()?;
+        }
+        Ok(())
     }
 
     pub fn set_length(&self, length: u64) -> Result<()> {

@@ -17,6 +17,7 @@ mod disk;
 mod durable_position;
 mod error;
 mod file;
+mod file_list;
 mod job;
 mod key;
 mod log;

@@ -7,7 +7,6 @@
 //!
 //! After a crash before step 3, the previous manifest and all of its log files are intact.
 
-use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 
@@ -18,17 +17,20 @@ use crate::disk::Disk;
 use crate::durable_position::DurablePosition;
 use crate::error::{Damage, Result, StorageError};
 use crate::file::{Directory, FileName};
+use crate::file_list::FileList;
 use crate::job::{Job, JobKind, JobResult, Task};
 use crate::key::ShardRange;
 use crate::log::{NextFile, NodeLog};
 use crate::manifest::{
-    BASE_FORMAT_VERSION, Checkpoint, LATEST_FORMAT_VERSION, Manifest, ManifestJob,
+    BASE_FORMAT_VERSION, Checkpoint, FILE_LIST_VERSION, LATEST_FORMAT_VERSION, Manifest,
+    ManifestJob,
 };
 use crate::pacing::{LAYERS_PER_DOUBLING, WritePacer};
-use crate::segment::{Segment, ShardSizes};
+use crate::segment::ShardSizes;
 use crate::space::SpaceLevel;
 use crate::store::{
-    FlushJob, FrozenMemtable, Layout, LayoutMetadata, Scrubber, SegmentStore, SizeMeter,
+    FileMap, FlushJob, FrozenMemtable, Layout, LayoutChanges, LayoutMetadata, Scrubber,
+    SegmentStore, SizeMeter,
 };
 
 /// Writes stall at this layer count, because the cost of a read is proportional to it.
@@ -50,6 +52,8 @@ pub struct Storage {
     /// The version of the next manifest.
     format_version: u8,
     durable_format_version: u8,
+    /// That of the durable manifest.
+    file_list: Option<FileList>,
     store: SegmentStore,
     scrubber: Scrubber,
     size_meter: SizeMeter,
@@ -156,16 +160,22 @@ impl Storage {
             initialize_directory(&directory, &config, nonce)?;
         }
 
+        let (manifest, files, is_outdated) = Manifest::read_from(&directory)?;
+        let layout = Layout::open(&directory, config, manifest.layout.clone(), files)?;
+        if is_outdated {
+            // Its release must no longer open the directory.
+            manifest.write_to(&directory, &layout.get_files().files)?;
+        }
         let Manifest {
             version,
             log_salt,
             checkpoint,
-            layout,
-        } = Manifest::read_from(&directory)?;
-        let layout = Layout::open(&directory, config, layout)?;
+            file_list,
+            ..
+        } = manifest;
         let (log, records) =
             NodeLog::open(&directory, &config, log_salt, checkpoint.first_log_number)?;
-        remove_unreferenced_files(&directory, &names, &checkpoint, &layout)?;
+        remove_unreferenced_files(&directory, &names, &checkpoint, &layout, file_list)?;
 
         let recovered = RecoveredState {
             is_new,
@@ -180,6 +190,7 @@ impl Storage {
             log_salt,
             format_version: version,
             durable_format_version: version,
+            file_list,
             scrubber: Scrubber::new(config, &layout),
             size_meter: SizeMeter::default(),
             compaction_pacer: WritePacer::default(),
@@ -315,7 +326,7 @@ impl Storage {
     }
 
     pub fn clear_shard_sizes(&mut self) {
-        self.size_meter = SizeMeter::default();
+        self.size_meter.clear();
     }
 
     /// Returns whether a second copy of all segments fits in [`Self::get_headroom_bytes`].
@@ -369,8 +380,8 @@ impl Storage {
 
         StorageMetrics {
             memtable_bytes: memtable_bytes as u64,
-            segment_count: layout.list_segments().count() as u64,
-            segment_bytes: layout.list_segments().map(Segment::get_byte_count).sum(),
+            segment_count: layout.get_files().files.len() as u64,
+            segment_bytes: layout.get_files().byte_count,
             pending_erasure_count: (self.get_pending_erasure_count() + self.quarantined_files.len())
                 as u64,
             is_disk_full: self.is_disk_full(),
@@ -478,10 +489,8 @@ impl Storage {
             .compute_next(space.available_bytes, self.config.reserve_bytes as u64);
     }
 
-    /// Visits every segment, so it runs only once in a tick.
     fn update_spare_space(&mut self) {
-        let segments = self.store.layout.list_segments();
-        self.stored_bytes = segments.map(Segment::get_byte_count).sum();
+        self.stored_bytes = self.store.layout.get_files().byte_count;
         let min_spare_bytes =
             (self.stored_bytes / SPARE_SPACE_DIVISOR).max(2 * self.config.reserve_bytes as u64);
         self.has_spare_space = self.metrics.disk_available_bytes >= min_spare_bytes;
@@ -508,9 +517,18 @@ impl Storage {
     }
 
     fn poll_manifest_task(&mut self) -> Option<Task> {
-        let (layout, obsolete_segments) = self.store.layout.take_changes()?;
+        let LayoutChanges {
+            metadata,
+            files,
+            changed_numbers,
+            obsolete_segments,
+        } = self.store.layout.take_changes()?;
         let mut obsolete_files = mem::take(&mut self.obsolete_files);
-        obsolete_files.extend(obsolete_segments.iter().map(Segment::get_file_name));
+        obsolete_files.extend(
+            obsolete_segments
+                .iter()
+                .map(|segment| segment.get_file_name()),
+        );
         self.removing_file_count = obsolete_files.len();
         let (checkpoint_id, flushed_memtable) = (self.pending_checkpoint.as_mut())
             .and_then(|pending| Some((pending.id, pending.flushed_memtable.take()?)))
@@ -521,8 +539,14 @@ impl Storage {
                 version: self.format_version,
                 log_salt: self.log_salt,
                 checkpoint: self.checkpoint.clone(),
-                layout,
+                layout: metadata,
+                file_list: self.file_list,
             },
+            is_list_outdated: self.file_list.is_some()
+                || (self.format_version >= FILE_LIST_VERSION
+                    && files.len() > self.config.max_manifest_file_count),
+            files,
+            changed_numbers,
             checkpoint_id,
             keeps_spare_log: pending
                 .is_some_and(|pending| pending.next_log_file == NextFile::Reused),
@@ -554,7 +578,7 @@ impl Storage {
             })
             .or_else(|| self.scrubber.poll_job(layout).map(Task::Scrub));
         if task.is_none() {
-            // The search visits every segment, so repeat it only after a tick or a flush.
+            // Only a tick or a flush can cause a further job.
             self.workers[JobKind::Compaction as usize].delay_ticks = 1;
         }
         task
@@ -572,6 +596,7 @@ impl Storage {
             Task::Manifest(job) => {
                 self.removing_file_count = 0;
                 self.durable_format_version = job.manifest.version;
+                self.file_list = job.manifest.file_list;
                 let id = job.checkpoint_id?;
                 self.durable_checkpoint_number = job.manifest.checkpoint.first_log_number;
                 self.pending_checkpoint = None;
@@ -636,8 +661,9 @@ fn initialize_directory(directory: &Directory, config: &StorageConfig, salt: u64
             first_log_number: INITIAL_LOG_NUMBER,
         },
         layout: LayoutMetadata::default(),
+        file_list: None,
     };
-    manifest.write_to(directory)
+    manifest.write_to(directory, &FileMap::new())
 }
 
 /// Removes the output of interrupted jobs, and obsolete files whose removal was interrupted.
@@ -646,14 +672,15 @@ fn remove_unreferenced_files(
     names: &[FileName],
     checkpoint: &Checkpoint,
     layout: &Layout,
+    file_list: Option<FileList>,
 ) -> Result<()> {
-    let live_segments: BTreeSet<_> = layout.list_segments().map(Segment::get_file_name).collect();
     for name in names {
         let is_referenced = match name {
             FileName::Manifest | FileName::Quarantined(_) => true,
             FileName::TemporaryManifest | FileName::SpareLog => false,
             FileName::Log(number) => *number >= checkpoint.first_log_number,
-            FileName::Segment(_) => live_segments.contains(name),
+            FileName::Segment(number) => layout.get_files().files.contains_key(number),
+            FileName::FileList(number) => file_list.is_some_and(|list| list.number == *number),
         };
         if !is_referenced {
             directory.remove_file(name)?;

@@ -46,8 +46,14 @@ fn write_entries(storage: &mut Storage, entry_count: u64) {
 
 /// Returns a disk with several segments, and with records in two log files.
 fn create_populated_disk() -> SimulatedDisk {
+    create_disk_of_version(3)
+}
+
+/// From version 4 on, it also has a file list.
+fn create_disk_of_version(version: u8) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
     let (mut storage, _) = open_storage(&disk).unwrap();
+    storage.raise_format_version(version);
     write_entries(&mut storage, 30);
     run_checkpoint(&mut storage);
     for sequence in 0..RECORD_COUNT {
@@ -58,6 +64,11 @@ fn create_populated_disk() -> SimulatedDisk {
         let result = storage.poll_job().unwrap().run();
         storage.handle_job_result(result).unwrap();
     }
+    let names = disk.list_files().unwrap();
+    assert_eq!(
+        names.iter().any(|name| name.ends_with(".files")),
+        version == 4
+    );
     disk
 }
 
@@ -90,7 +101,12 @@ fn is_corrupt(disk: &SimulatedDisk) -> bool {
 
 #[test]
 fn every_flipped_byte_is_detected_or_lies_after_the_last_record() {
-    let disk = create_populated_disk();
+    (3..=4)
+        .map(create_disk_of_version)
+        .for_each(check_flipped_bytes);
+}
+
+fn check_flipped_bytes(disk: SimulatedDisk) {
     let expected: Vec<_> = (0..RECORD_COUNT).map(create_key).collect();
     for name in disk.list_files().unwrap() {
         let original = read_file(&disk, &name);
@@ -108,12 +124,18 @@ fn every_flipped_byte_is_detected_or_lies_after_the_last_record() {
 
 #[test]
 fn a_missing_or_truncated_file_is_corruption() {
-    let disk = create_populated_disk();
+    (3..=4)
+        .map(create_disk_of_version)
+        .for_each(check_missing_files);
+}
+
+fn check_missing_files(disk: SimulatedDisk) {
     let names = disk.list_files().unwrap();
     // Without the end of the last log file, the directory is a valid older copy.
     let last_log = names.iter().rfind(|name| name.ends_with(".log")).unwrap();
     for name in names.iter().filter(|name| *name != last_log) {
-        let copy = copy_with_file(&disk, name, &read_file(&disk, name)[..60]);
+        let content = read_file(&disk, name);
+        let copy = copy_with_file(&disk, name, &content[..60.min(content.len() - 1)]);
         assert!(is_corrupt(&copy), "truncated {name}");
         copy.remove_file(name).unwrap();
         assert!(is_corrupt(&copy), "removed {name}");
@@ -134,7 +156,12 @@ fn a_newer_format_is_not_corruption() {
 
 #[test]
 fn a_mutated_manifest_with_a_valid_checksum_never_panics() {
-    let disk = create_populated_disk();
+    (3..=4)
+        .map(create_disk_of_version)
+        .for_each(open_mutated_manifests);
+}
+
+fn open_mutated_manifests(disk: SimulatedDisk) {
     let mut random = StdRng::seed_from_u64(1);
     for _ in 0..5000 {
         let mut content = read_file(&disk, "manifest");

@@ -121,6 +121,8 @@ impl Simulation {
                 self.restart(true);
             }
             7..40 => self.disk.set_full(false),
+            // Later manifests have a file list.
+            40 if self.operations.len() > 1000 => self.storage.raise_format_version(4),
             40..100 => self.storage.handle_tick(),
             100..150 => self.check_random_read(),
             150..400 if !self.jobs.is_empty() => {
@@ -207,6 +209,37 @@ impl Simulation {
         }
     }
 
+    /// Once no erasure is pending, the disk has no value that a range erasure has deleted.
+    fn check_erasure(&mut self) {
+        self.disk.set_full(false);
+        self.restart(true);
+        self.storage
+            .begin_checkpoint(0, encode_number(self.operations.len()));
+        for _ in 0..700 {
+            self.storage.handle_tick();
+            self.storage.run_jobs().unwrap();
+        }
+        assert_eq!(self.storage.get_pending_erasure_count(), 0);
+        let mut values = BTreeMap::<(ShardId, &Bytes), Vec<&Bytes>>::new();
+        for operation in &self.operations {
+            match operation {
+                // Only a value over half a block is stored without compression.
+                Operation::Put(shard, key, value) if value.len() > 64 => {
+                    values.entry((*shard, key)).or_default().push(value)
+                }
+                Operation::EraseRange(shard, start, end) => {
+                    let erased = values.extract_if(.., |key, _| {
+                        key.0 == *shard && is_in_range(key.1, start, end)
+                    });
+                    for value in erased.flat_map(|(_, values)| values).step_by(5) {
+                        assert!(!self.disk.contains_bytes(value));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
     fn check_random_read(&mut self) {
         let shard = self.random.random_range(0..SHARD_COUNT);
         let start = generate_key(&mut self.random);
@@ -263,5 +296,8 @@ fn storage_matches_the_model_under_faults() {
             simulation.run_step();
         }
         assert!(simulation.persisted_count > 500, "writes made no progress");
+        if seed % 10 == 0 {
+            simulation.check_erasure();
+        }
     }
 }

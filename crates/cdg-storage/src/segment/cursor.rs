@@ -2,25 +2,45 @@
 
 use std::sync::Arc;
 
-use super::{Block, BlockCache, Location, Segment, TREE_HEIGHT, Value};
+use super::layer::Chunk;
+use super::{Block, BlockCache, Layer, Location, Segment, TREE_HEIGHT, Value};
 use crate::error::{Damage, Result, StorageError};
 use crate::key::{KeyRange, KeyRef};
 
 pub(crate) struct SegmentCursor<'a> {
-    /// The current segment and its successors.
-    segments: &'a [Segment],
+    /// The current segment and its successors in one chunk.
+    segments: &'a [Arc<Segment>],
+    later_chunks: &'a [Chunk],
+    /// No segment that starts here or later is read.
+    end: KeyRef<'a>,
     /// The blocks from the root to the current entry, each with an entry index. Empty at the end.
     path: Vec<(Arc<Block>, usize)>,
 }
 
 impl<'a> SegmentCursor<'a> {
     /// Returns a cursor at the first key in `range`. It may continue past the end of `range`.
-    pub fn seek(segments: &'a [Segment], range: KeyRange<'_>, cache: &BlockCache) -> Result<Self> {
-        let is_before_start = |segment: &Segment| segment.metadata.last_key.as_ref() < range.start;
-        let is_before_end = |segment: &Segment| segment.metadata.first_key.as_ref() < range.end;
-        let segments = &segments[segments.partition_point(is_before_start)..];
+    pub fn seek(layer: &'a Layer, range: KeyRange<'a>, cache: &BlockCache) -> Result<Self> {
+        Self::open(layer.split_at_key(range.start), range, cache)
+    }
+
+    pub fn seek_in_segment(
+        segment: &'a Arc<Segment>,
+        range: KeyRange<'a>,
+        cache: &BlockCache,
+    ) -> Result<Self> {
+        let count = usize::from(range.start <= segment.metadata.last_key.as_ref());
+        Self::open((&std::slice::from_ref(segment)[..count], &[]), range, cache)
+    }
+
+    fn open(
+        (segments, later_chunks): (&'a [Arc<Segment>], &'a [Chunk]),
+        range: KeyRange<'a>,
+        cache: &BlockCache,
+    ) -> Result<Self> {
         let mut cursor = Self {
-            segments: &segments[..segments.partition_point(is_before_end)],
+            segments,
+            later_chunks,
+            end: range.end,
             path: Vec::new(),
         };
         cursor.complete_path(range.start, cache)?;
@@ -86,6 +106,9 @@ impl<'a> SegmentCursor<'a> {
     fn complete_path(&mut self, min_key: KeyRef<'_>, cache: &BlockCache) -> Result<()> {
         while let Some(segment) = self.segments.first() {
             let location = match self.get_entry() {
+                None if self.path.is_empty() && self.end <= segment.metadata.first_key.as_ref() => {
+                    break;
+                }
                 None if self.path.is_empty() => Some(segment.metadata.root),
                 None => {
                     self.path.pop();
@@ -104,6 +127,11 @@ impl<'a> SegmentCursor<'a> {
                 match self.path.last_mut() {
                     Some((_, index)) => *index += 1,
                     None => self.segments = &self.segments[1..],
+                }
+                if self.segments.is_empty()
+                    && let Some(chunk) = self.later_chunks.split_off_first()
+                {
+                    self.segments = chunk;
                 }
                 continue;
             };

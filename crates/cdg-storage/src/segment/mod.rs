@@ -11,6 +11,7 @@
 mod block;
 mod cache;
 mod cursor;
+mod layer;
 mod shard_sizes;
 mod writer;
 
@@ -22,6 +23,7 @@ use self::block::Block;
 pub(crate) use self::block::{Location, SealedReference, Value};
 pub(crate) use self::cache::BlockCache;
 pub(crate) use self::cursor::SegmentCursor;
+pub(crate) use self::layer::Layer;
 pub use self::shard_sizes::ShardSizes;
 pub(crate) use self::writer::SegmentWriter;
 use crate::error::{Result, StorageError};
@@ -80,9 +82,10 @@ impl Segment {
 
     /// Frees the blocks of a removed segment in steps, unless a job still reads it. Log syncs can
     /// wait for as long as the file system needs to discard the blocks of one step.
-    pub fn free_blocks(self) {
+    pub fn free_blocks(self: Arc<Self>) {
         let byte_count = self.get_byte_count();
-        if let Some(file) = Arc::into_inner(self.file) {
+        if let Some(file) = Arc::into_inner(self).and_then(|segment| Arc::into_inner(segment.file))
+        {
             let lengths = (0..byte_count as usize).step_by(TRUNCATION_STEP_BYTES);
             // After an error, closing the file frees the remaining blocks.
             let _ = lengths

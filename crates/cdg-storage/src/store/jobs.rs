@@ -1,21 +1,17 @@
-//! The blocking work on segments: flush, compaction, erasure and checksum verification.
+//! The blocking work on segments: flush, compaction and checksum verification.
 //!
 //! Each job writes at most one segment and one sealed file, and may run again after a write error.
 
-use std::slice;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::Layer;
 use super::memtable::FrozenMemtable;
 use super::merge::Merger;
 use super::tombstone::RangeTombstone;
 use crate::error::Result;
 use crate::file::{Directory, FileName};
-use crate::key::{Key, KeyRange, KeyRef, get_successor};
-use crate::segment::{BlockCache, SealedReference, Segment, SegmentCursor, SegmentWriter, Value};
-
-/// Holds the path to one key in every layer.
-const LOOKUP_CACHE_BYTES: usize = 4 << 20;
+use crate::key::{Key, KeyRange, KeyRef};
+use crate::segment::{BlockCache, Layer, SealedReference, Segment, SegmentWriter, Value};
 
 /// The parameters and the result of writing one segment.
 pub(super) struct SegmentOutput {
@@ -31,8 +27,8 @@ pub(super) struct SegmentOutput {
     /// The result. `None` if the input had no entry to keep.
     pub segment: Option<Segment>,
     pub sealed_file: Option<Segment>,
-    /// The references of the input that the result lacks.
-    pub dropped_references: Vec<SealedReference>,
+    /// For each sealed file, the size of the values whose references the input has and the result lacks.
+    pub dropped_bytes: BTreeMap<u64, u64>,
     /// The first key that was not written because the output had reached `max_bytes`.
     pub next_key: Option<Key>,
 }
@@ -51,20 +47,9 @@ pub(crate) struct CompactionJob {
     pub(super) output: SegmentOutput,
 }
 
-/// Rewrites one segment without its lost blocks and the entries that `tombstones` delete.
-pub(crate) struct ErasureJob {
-    pub(super) segment: Segment,
-    pub(super) tombstones: Vec<RangeTombstone>,
-    /// Otherwise the file is kept if `tombstones` delete nothing in it.
-    pub(super) is_rewrite_required: bool,
-    /// For a sealed file: its ID, and the layers that decide which of its values are still in use.
-    pub(super) references: Option<(u64, Arc<Vec<Layer>>)>,
-    pub(super) output: SegmentOutput,
-}
-
 /// Verifies the checksums of about `max_bytes` of one segment.
 pub(crate) struct ScrubJob {
-    pub(super) segment: Segment,
+    pub(super) segment: Arc<Segment>,
     pub(super) max_bytes: usize,
     /// Where to start, and afterwards where to continue; `None` at the end of the segment.
     pub(super) next_key: Option<Key>,
@@ -72,7 +57,7 @@ pub(crate) struct ScrubJob {
 
 impl SegmentOutput {
     /// Writes the entries of `merger` whose keys satisfy `filter`.
-    fn write_segment(
+    pub fn write_segment(
         &mut self,
         directory: &Directory,
         merger: Merger<'_>,
@@ -101,7 +86,7 @@ impl SegmentOutput {
                     .insert(SegmentWriter::create(directory, number, self.block_bytes)?)
                     .add_entry(key, value),
             };
-        self.dropped_references = merger.visit_entries(|key, source| {
+        let dropped_references = merger.visit_entries(|key, source| {
             let sizes = writer
                 .iter()
                 .chain(&sealed_writer)
@@ -124,6 +109,10 @@ impl SegmentOutput {
             };
             add_entry(&mut writer, self.number, key, value).map(|()| true)
         })?;
+        self.dropped_bytes.clear();
+        for SealedReference { id, length } in dropped_references {
+            *self.dropped_bytes.entry(id).or_default() += u64::from(length);
+        }
         if let Some(writer) = writer {
             self.sealed_file = sealed_writer
                 .map(|writer| writer.finish(self.generation))
@@ -154,49 +143,6 @@ impl CompactionJob {
     }
 }
 
-impl ErasureJob {
-    pub fn run(&mut self, directory: &Directory) -> Result<()> {
-        let cache = &BlockCache::new(LOOKUP_CACHE_BYTES);
-        if !self.is_rewrite_required && !self.has_deleted_entries(cache)? {
-            let segment = self.output.segment.insert(self.segment.clone());
-            segment.metadata.generation = self.output.generation;
-            return Ok(());
-        }
-        let mut merger = Merger::new(KeyRange::ALL, &self.tombstones, cache);
-        merger.add_layer(slice::from_ref(&self.segment))?;
-        self.output
-            .write_segment(directory, merger, |key| match &self.references {
-                Some((id, layers)) => Ok(find_sealed_id(layers, key, cache)? == Some(*id)),
-                None => Ok(true),
-            })
-    }
-
-    fn has_deleted_entries(&self, cache: &BlockCache) -> Result<bool> {
-        // The entries before `start_key` are still in the file.
-        let mut layer = [self.segment.clone()];
-        layer[0].metadata.start_key = Key::default();
-        for range in self.tombstones.iter().map(RangeTombstone::get_range) {
-            let cursor = SegmentCursor::seek(&layer, range, cache)?;
-            if cursor.get_key().is_some_and(|key| key < range.end) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-}
-
-/// Returns the sealed file that the newest entry of `key` refers to.
-fn find_sealed_id(layers: &[Layer], key: KeyRef<'_>, cache: &BlockCache) -> Result<Option<u64>> {
-    let (end, mut reference) = (get_successor(key.bytes), None);
-    let mut merger = Merger::new(KeyRange::new(key.shard, key.bytes, Some(&end)), &[], cache);
-    merger.add_layers(layers)?;
-    merger.visit_entries(|_, source| {
-        reference = source.get_sealed_reference();
-        Ok(false)
-    })?;
-    Ok(reference.map(|reference| reference.id))
-}
-
 impl ScrubJob {
     pub fn run(&mut self) -> Result<()> {
         let (start, cache) = (
@@ -211,7 +157,7 @@ impl ScrubJob {
             &[],
             &cache,
         );
-        merger.add_layer(slice::from_ref(&self.segment))?;
+        merger.add_segment(&self.segment)?;
         let mut byte_count = 0;
         let result = merger.visit_entries(|key, source| {
             if byte_count >= self.max_bytes {

@@ -7,19 +7,21 @@
 //! consumed. Between two steps, an erasure or a compaction of newer layers may run, so a large
 //! compaction never lets small layers accumulate.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::Layer;
-use super::jobs::{CompactionJob, ErasureJob, SegmentOutput};
+use super::erasure::{ErasureJob, Sweep};
+use super::files::{FileMap, FileMetadata, FileRole, FileSet};
+use super::jobs::{CompactionJob, SegmentOutput};
 use super::memtable::FrozenMemtable;
-use super::sealed::{SealedFile, SealedFiles};
+use super::sealed::has_excess_garbage;
 use super::tombstone::RangeTombstone;
 use crate::config::StorageConfig;
-use crate::error::{Damage, Result};
-use crate::file::Directory;
-use crate::segment::{Segment, SegmentMetadata};
+use crate::error::{Damage, Result, StorageError};
+use crate::file::{Directory, FileName};
+use crate::segment::{Layer, Segment};
 use crate::space::SpaceLevel;
 
 /// The size ratio between adjacent tiers, and the number of layers that fills a tier.
@@ -35,19 +37,31 @@ const MAX_SEALED_RUN_COUNT: usize = 64;
 const ERASURE_DELAY_TICKS: u32 = 600;
 /// They also become due at this count, because every read visits all of them.
 const MAX_DELAYED_TOMBSTONE_COUNT: usize = 512;
+/// The sealed files whose garbage one call updates.
+const MAX_GARBAGE_UPDATE_COUNT: usize = 64;
 
-/// What the manifest records about the store.
+/// What the manifest records about the store, apart from its files.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LayoutMetadata {
     /// The generation of the last flushed memtable.
     pub generation: u64,
     pub next_segment_number: u64,
     /// From oldest to newest.
-    pub layers: Vec<Vec<SegmentMetadata>>,
-    pub sealed_files: Vec<(u64, SealedFile<SegmentMetadata>)>,
+    pub layer_ids: Vec<u64>,
     /// The scrubber has verified the segments below this number in its current pass.
     pub scrub_number: u64,
     pub tombstones: Vec<RangeTombstone>,
+}
+
+/// The input of the next manifest.
+#[derive(Default)]
+pub(crate) struct LayoutChanges {
+    pub metadata: LayoutMetadata,
+    pub files: FileMap,
+    /// The files that differ from the previous manifest, in any order and with repetitions.
+    pub changed_numbers: Vec<u64>,
+    /// The segments to remove once the manifest is durable.
+    pub obsolete_segments: Vec<Arc<Segment>>,
 }
 
 pub(crate) struct Layout {
@@ -58,9 +72,13 @@ pub(crate) struct Layout {
     scrub_number: u64,
     /// Nothing is rewritten until this generation is flushed, whose checkpoint records all damage.
     damage_generation: u64,
-    pub(super) sealed_files: SealedFiles,
-    /// From oldest to newest. Snapshots share this and `tombstones`.
-    pub(super) layers: Arc<Vec<Layer>>,
+    files: FileSet,
+    /// The files that are rewritten for their lost blocks, and the sealed ones that are for their garbage.
+    damaged_numbers: BTreeSet<u64>,
+    garbage_numbers: BTreeSet<u64>,
+    /// The results of jobs: for some sealed files, the size of values without a reference.
+    uncounted_garbage: Vec<BTreeMap<u64, u64>>,
+    sweep: Option<Sweep>,
     /// Includes the tombstones of memtables that are not flushed yet.
     pub(super) tombstones: Arc<Vec<RangeTombstone>>,
     /// The time until all tombstones are due.
@@ -68,7 +86,7 @@ pub(crate) struct Layout {
     /// The input layers of each unfinished compaction, oldest first. The next layer is its output.
     compactions: Vec<Range<usize>>,
     /// Replaced segments that the durable manifest may still refer to.
-    obsolete_segments: Vec<Segment>,
+    obsolete_segments: Vec<Arc<Segment>>,
     /// Whether the metadata changed since [`Self::take_changes`].
     is_changed: bool,
 }
@@ -78,27 +96,35 @@ impl Layout {
         directory: &Directory,
         config: StorageConfig,
         metadata: LayoutMetadata,
+        mut stored_files: Vec<FileMetadata>,
     ) -> Result<Self> {
-        let open_segment = |segment| Segment::open(directory, segment);
-        let open_layer = |layer: Vec<_>| layer.into_iter().map(open_segment).collect();
-        let layers = metadata.layers.into_iter().map(open_layer);
-        let sealed_files = metadata.sealed_files.into_iter().map(|(id, file)| {
-            Ok((
-                id,
-                SealedFile {
-                    segment: open_segment(file.segment)?,
-                    garbage_bytes: file.garbage_bytes,
-                },
-            ))
-        });
+        let (mut files, mut garbage_numbers) = (FileSet::default(), BTreeSet::new());
+        files.layers = Arc::new(metadata.layer_ids.iter().copied().map(Layer::new).collect());
+        stored_files.sort_unstable_by(|left, right| left.1.last_key.cmp(&right.1.last_key));
+        for (role, segment) in stored_files {
+            let (number, segment) = (segment.number, Segment::open(directory, segment)?);
+            if number >= metadata.next_segment_number || !files.has_room_for(role, &segment) {
+                let reason = format!("segment {number} does not fit the other files");
+                return Err(StorageError::new_corrupt(FileName::Manifest, reason));
+            }
+            if matches!(role, FileRole::Sealed { garbage_bytes, .. } if has_excess_garbage(&segment, garbage_bytes))
+            {
+                garbage_numbers.insert(number);
+            }
+            files.insert(role, segment);
+        }
+        files.changed_numbers.clear();
         Ok(Self {
             config,
             scrub_number: metadata.scrub_number,
             damage_generation: 0,
-            sealed_files: sealed_files.collect::<Result<_>>()?,
+            files,
+            damaged_numbers: BTreeSet::new(),
+            garbage_numbers,
+            uncounted_garbage: Vec::new(),
+            sweep: None,
             generation: metadata.generation,
             next_segment_number: metadata.next_segment_number,
-            layers: Arc::new(layers.collect::<Result<_>>()?),
             tombstones: Arc::new(metadata.tombstones),
             erasure_delay_ticks: 0,
             compactions: Vec::new(),
@@ -112,13 +138,11 @@ impl Layout {
     }
 
     pub fn get_layer_count(&self) -> usize {
-        self.layers.len()
+        self.files.layers.len()
     }
 
-    /// Includes the sealed files.
-    pub fn list_segments(&self) -> impl Iterator<Item = &Segment> {
-        let sealed = self.sealed_files.values().map(|file| &file.segment);
-        self.layers.iter().flatten().chain(sealed)
+    pub fn get_files(&self) -> &FileSet {
+        &self.files
     }
 
     pub(super) fn get_scrub_number(&self) -> u64 {
@@ -132,25 +156,14 @@ impl Layout {
     /// Makes cursors skip `damage`, and returns whether it is new and in a live segment.
     /// `generation` is that of the current memtable.
     pub fn mark_damage(&mut self, damage: &Damage, generation: u64) -> bool {
-        let is_affected = |segment: &Segment| {
-            segment.metadata.number == damage.segment_number
-                && !segment.lost_offsets.contains(&damage.offset)
-        };
-        let sealed_id = self
-            .sealed_files
-            .iter()
-            .find_map(|(&id, file)| is_affected(&file.segment).then_some(id));
-        let segment = match sealed_id {
-            Some(id) => self.sealed_files.get_mut(&id).map(|file| &mut file.segment),
-            None => Arc::make_mut(&mut self.layers)
-                .iter_mut()
-                .flatten()
-                .find(|segment| is_affected(segment)),
-        };
-        let Some(segment) = segment else {
+        let file = self.files.files.get(&damage.segment_number);
+        if file.is_none_or(|file| file.segment.lost_offsets.contains(&damage.offset)) {
             return false;
-        };
-        segment.lost_offsets.push(damage.offset);
+        }
+        (self.files).update_file(damage.segment_number, |_, segment| {
+            segment.lost_offsets.push(damage.offset)
+        });
+        self.damaged_numbers.insert(damage.segment_number);
         (self.damage_generation, self.erasure_delay_ticks) = (generation, 0);
         true
     }
@@ -160,6 +173,7 @@ impl Layout {
     }
 
     pub fn handle_tick(&mut self, space_level: SpaceLevel) {
+        self.count_garbage();
         if self.erasure_delay_ticks == 1
             || space_level != SpaceLevel::Sufficient
             || self.tombstones.len() > MAX_DELAYED_TOMBSTONE_COUNT
@@ -185,7 +199,12 @@ impl Layout {
 
     /// Counts the layers by which the tiers exceed their size.
     pub fn count_excess_layers(&self) -> usize {
-        let mut tiers = Vec::from_iter(self.layers.iter().map(|layer| self.compute_tier(layer)));
+        let mut tiers = Vec::from_iter(
+            self.files
+                .layers
+                .iter()
+                .map(|layer| self.compute_tier(layer)),
+        );
         tiers.sort_unstable();
         let count_excess = |tier: &[u32]| tier.len().saturating_sub(TIER_FACTOR as usize);
         tiers.chunk_by(u32::eq).map(count_excess).sum()
@@ -196,35 +215,26 @@ impl Layout {
         self.is_changed = true;
     }
 
-    /// After a change, returns the new metadata and the segments to remove once that is durable.
-    pub fn take_changes(&mut self) -> Option<(LayoutMetadata, Vec<Segment>)> {
+    /// Returns `None` unless something has changed since the last call.
+    pub fn take_changes(&mut self) -> Option<LayoutChanges> {
         if !mem::take(&mut self.is_changed) {
             return None;
         }
-        self.remove_completed_tombstones();
         if self.compactions.is_empty() {
-            Arc::make_mut(&mut self.layers).retain(|layer| !layer.is_empty());
+            self.files.remove_empty_layers();
         }
-        let get_metadata = |segment: &Segment| segment.metadata.clone();
-        let list_metadata = |layer: &Layer| layer.iter().map(get_metadata).collect();
-        let sealed_files = self.sealed_files.iter().map(|(&id, file)| {
-            (
-                id,
-                SealedFile {
-                    segment: get_metadata(&file.segment),
-                    garbage_bytes: file.garbage_bytes,
-                },
-            )
-        });
-        let metadata = LayoutMetadata {
-            sealed_files: sealed_files.collect(),
-            scrub_number: self.scrub_number,
-            generation: self.generation,
-            next_segment_number: self.next_segment_number,
-            layers: self.layers.iter().map(list_metadata).collect(),
-            tombstones: self.list_flushed_tombstones().cloned().collect(),
-        };
-        Some((metadata, mem::take(&mut self.obsolete_segments)))
+        Some(LayoutChanges {
+            metadata: LayoutMetadata {
+                scrub_number: self.scrub_number,
+                generation: self.generation,
+                next_segment_number: self.next_segment_number,
+                layer_ids: self.files.layers.iter().map(|layer| layer.id).collect(),
+                tombstones: self.list_flushed_tombstones().cloned().collect(),
+            },
+            files: self.files.files.clone(),
+            changed_numbers: mem::take(&mut self.files.changed_numbers),
+            obsolete_segments: mem::take(&mut self.obsolete_segments),
+        })
     }
 
     /// A shard transfer or a storm fills the memtable with long runs of large values. Sealing those
@@ -251,7 +261,7 @@ impl Layout {
             keeps_deletions: true,
             segment: None,
             sealed_file: None,
-            dropped_references: Vec::new(),
+            dropped_bytes: Default::default(),
             next_key: None,
         }
     }
@@ -259,86 +269,99 @@ impl Layout {
     pub(super) fn complete_flush(&mut self, mut output: SegmentOutput) {
         self.update_sealed_files(&mut output);
         self.generation = output.generation;
-        Arc::make_mut(&mut self.layers).extend(output.segment.map(|segment| vec![segment]));
+        if let Some(segment) = output.segment {
+            let id = self.files.add_layer();
+            self.files.insert(FileRole::Layer { id }, segment);
+        }
         self.is_changed = true;
     }
 
-    /// The layers come first, so that no reference outlives its sealed value.
-    /// While merges are postponed, it also frees the parts of their inputs that they have copied.
+    /// Rewrites a damaged file, or else continues or starts a sweep, or else frees garbage. While merges are
+    /// postponed, it also frees the parts of their inputs that they have copied.
     pub fn poll_erasure(&mut self, are_merges_postponed: bool) -> Option<ErasureJob> {
-        let due_tombstones = Vec::from_iter(
-            self.list_flushed_tombstones()
-                .filter(|tombstone| tombstone.is_due),
-        );
-        let in_layers = self.layers.iter().flatten().find_map(|segment| {
-            let is_rewrite_required = !segment.lost_offsets.is_empty()
-                || (are_merges_postponed
-                    && segment.metadata.start_key > segment.metadata.first_key);
-            (is_rewrite_required
-                || due_tombstones
-                    .iter()
-                    .any(|tombstone| tombstone.applies_to(segment)))
-            .then_some((segment, is_rewrite_required, None))
-        });
-        let (segment, is_rewrite_required, sealed_id) = in_layers.or_else(|| {
-            self.sealed_files.iter().find_map(|(&id, file)| {
-                (file.needs_rewrite()
-                    || due_tombstones
-                        .iter()
-                        .any(|tombstone| file.needs_erasure(tombstone)))
-                .then(|| (&file.segment, file.needs_rewrite(), Some(id)))
+        let first_segments = self.files.layers.iter().filter_map(Layer::get_first);
+        let copied_numbers = first_segments
+            .filter(|segment| {
+                are_merges_postponed && segment.metadata.start_key > segment.metadata.first_key
             })
-        })?;
-        let tombstones = self.list_flushed_tombstones();
-        let tombstones = tombstones.filter(|tombstone| tombstone.applies_to(segment));
+            .map(|segment| segment.metadata.number);
+        let required_number = self
+            .damaged_numbers
+            .iter()
+            .copied()
+            .chain(copied_numbers)
+            .next();
+        let is_due = |tombstone: &RangeTombstone| {
+            tombstone.is_due && tombstone.generation <= self.generation
+        };
+        if self.sweep.is_none() && self.tombstones.iter().any(is_due) {
+            for tombstone in Arc::make_mut(&mut self.tombstones) {
+                tombstone.is_swept = is_due(tombstone);
+            }
+            self.sweep = Some(Sweep::new(self.next_segment_number));
+        }
+        let input_number = match (required_number, self.sweep) {
+            (None, None) => Some(*self.garbage_numbers.first()?),
+            (number, _) => number,
+        };
         Some(ErasureJob {
-            segment: segment.clone(),
-            tombstones: tombstones.cloned().collect(),
-            is_rewrite_required,
-            references: sealed_id.map(|id| (id, self.layers.clone())),
+            files: self.files.files.clone(),
+            layers: self.files.layers.clone(),
+            tombstones: self.list_flushed_tombstones().cloned().collect(),
+            input_number,
+            sweep: self.sweep,
+            is_sweeping: input_number.is_none(),
             output: self.create_output(self.generation),
         })
     }
 
     pub fn complete_erasure(&mut self, mut job: ErasureJob) {
-        self.update_sealed_files(&mut job.output);
-        let is_input = |segment: &Segment| segment.metadata.number == job.segment.metadata.number;
-        let is_file_kept = job.output.segment.as_ref().is_some_and(is_input);
-        if let Some((id, _)) = job.references {
-            let previous = self.sealed_files.remove(&id).filter(|_| is_file_kept);
-            let garbage_bytes = previous.map_or(0, |file| file.garbage_bytes);
-            self.sealed_files.extend(job.output.segment.map(|segment| {
-                (
-                    id,
-                    SealedFile {
-                        segment,
-                        garbage_bytes,
-                    },
-                )
-            }));
-        } else {
-            let (index, layer) = (Arc::make_mut(&mut self.layers).iter_mut())
-                .find_map(|layer| Some((layer.iter().position(is_input)?, layer)))
-                .expect("no other job replaces a segment during an erasure");
-            layer.splice(index..=index, job.output.segment);
+        if let Some(number) = job.input_number {
+            self.update_sealed_files(&mut job.output);
+            let role = match self.retire_file(number) {
+                FileRole::Sealed { id, .. } => {
+                    for map in &mut self.uncounted_garbage {
+                        map.remove(&id);
+                    }
+                    FileRole::Sealed {
+                        id,
+                        garbage_bytes: 0,
+                    }
+                }
+                role => role,
+            };
+            if let Some(segment) = job.output.segment {
+                self.files.insert(role, segment);
+            }
+            self.is_changed = true;
         }
-        if !is_file_kept {
-            self.obsolete_segments.push(job.segment);
+        self.sweep = job.sweep;
+        if job.is_sweeping && self.sweep.is_none() {
+            Arc::make_mut(&mut self.tombstones).retain(|tombstone| !tombstone.is_swept);
+            self.is_changed = true;
         }
-        self.is_changed = true;
+    }
+
+    /// Returns the role that the file had.
+    fn retire_file(&mut self, number: u64) -> FileRole {
+        let file = self.files.remove(number);
+        self.damaged_numbers.remove(&number);
+        self.garbage_numbers.remove(&number);
+        self.obsolete_segments.push(file.segment);
+        file.role
     }
 
     /// Returns the next step of the newest compaction, which it starts if a tier is full.
     pub fn poll_compaction(&mut self) -> Option<CompactionJob> {
         if let Some(inputs) = self.select_layers() {
             self.compactions.push(inputs);
-            Arc::make_mut(&mut self.layers).push(Layer::new());
+            self.files.add_layer();
         }
         let inputs = self.compactions.last()?.clone();
         let max_bytes = self.config.segment_bytes as u64;
-        let segments = self.layers[inputs.start..=inputs.end].iter().flatten();
-        let is_large = segments.map(Segment::get_byte_count).sum::<u64>()
-            >= MIN_SEALING_SEGMENT_COUNT * max_bytes;
+        let layers = self.files.layers[inputs.start..=inputs.end].iter();
+        let is_large =
+            layers.map(Layer::get_byte_count).sum::<u64>() >= MIN_SEALING_SEGMENT_COUNT * max_bytes;
         Some(CompactionJob {
             tombstones: self.list_flushed_tombstones().cloned().collect(),
             output: SegmentOutput {
@@ -351,7 +374,7 @@ impl Layout {
                 keeps_deletions: inputs.start > 0,
                 ..self.create_output(self.generation)
             },
-            layers: self.layers[inputs].to_vec(),
+            layers: self.files.layers[inputs].to_vec(),
         })
     }
 
@@ -363,47 +386,77 @@ impl Layout {
             .last()
             .expect("a compaction is running")
             .clone();
-        let layers = Arc::make_mut(&mut self.layers);
-        layers[inputs.end].extend(job.output.segment);
-        let Some(next_key) = job.output.next_key else {
-            self.compactions.pop();
-            return self
-                .obsolete_segments
-                .extend(layers.drain(inputs).flatten());
-        };
-        for layer in &mut layers[inputs] {
-            let consumed_count =
-                layer.partition_point(|segment| segment.metadata.last_key < next_key);
-            self.obsolete_segments.extend(layer.drain(..consumed_count));
-            if let Some(Segment { metadata, .. }) = layer.first_mut()
-                && metadata.start_key < next_key
-            {
-                metadata.start_key = next_key.clone();
+        if let Some(segment) = job.output.segment {
+            let id = self.files.layers[inputs.end].id;
+            self.files.insert(FileRole::Layer { id }, segment);
+        }
+        let next_key = job.output.next_key;
+        for index in inputs.clone() {
+            while let Some(segment) = self.files.layers[index].get_first() {
+                let (metadata, number) = (&segment.metadata, segment.metadata.number);
+                let Some(next_key) = next_key.as_ref().filter(|&key| *key <= metadata.last_key)
+                else {
+                    self.retire_file(number);
+                    continue;
+                };
+                if metadata.start_key < *next_key {
+                    (self.files).update_file(number, |_, segment| {
+                        segment.metadata.start_key = next_key.clone()
+                    });
+                }
+                break;
             }
+        }
+        if next_key.is_none() {
+            self.compactions.pop();
+            Arc::make_mut(&mut self.files.layers).drain(inputs);
         }
     }
 
     /// Leaves the input and output layers of the unfinished compactions as ordinary layers.
     pub fn cancel_compactions(&mut self) {
         self.compactions.clear();
-        Arc::make_mut(&mut self.layers).retain(|layer| !layer.is_empty());
+        self.files.remove_empty_layers();
     }
 
     fn update_sealed_files(&mut self, output: &mut SegmentOutput) {
-        for reference in &output.dropped_references {
-            if let Some(file) = self.sealed_files.get_mut(&reference.id) {
-                file.garbage_bytes += u64::from(reference.length);
-            }
-        }
+        self.uncounted_garbage
+            .push(mem::take(&mut output.dropped_bytes));
+        self.count_garbage();
         if let Some(segment) = output.sealed_file.take() {
-            self.sealed_files.insert(
-                segment.metadata.number,
-                SealedFile {
-                    segment,
+            let id = segment.metadata.number;
+            self.files.insert(
+                FileRole::Sealed {
+                    id,
                     garbage_bytes: 0,
                 },
+                segment,
             );
         }
+    }
+
+    /// Adds some of `uncounted_garbage` to its sealed files. A restart loses the rest, which only delays rewrites.
+    fn count_garbage(&mut self) {
+        let maps = self.uncounted_garbage.iter_mut();
+        let entries = maps.flat_map(|map| std::iter::from_fn(|| map.pop_first()));
+        for (id, dropped_bytes) in entries.take(MAX_GARBAGE_UPDATE_COUNT) {
+            let Some(number) = self
+                .files
+                .sealed_files
+                .get(&id)
+                .map(|file| file.metadata.number)
+            else {
+                continue;
+            };
+            self.files.update_file(number, |role, segment| {
+                if let FileRole::Sealed { garbage_bytes, .. } = role {
+                    *garbage_bytes += dropped_bytes;
+                    self.garbage_numbers
+                        .extend(has_excess_garbage(segment, *garbage_bytes).then_some(number));
+                }
+            });
+        }
+        self.uncounted_garbage.retain(|map| !map.is_empty());
     }
 
     /// Segments must equal the state at a checkpoint, so only these tombstones may change them.
@@ -412,39 +465,25 @@ impl Layout {
         tombstones.filter(|tombstone| tombstone.generation <= self.generation)
     }
 
-    fn remove_completed_tombstones(&mut self) {
-        Arc::make_mut(&mut self.tombstones).retain(|tombstone| {
-            tombstone.generation > self.generation
-                || self
-                    .layers
-                    .iter()
-                    .flatten()
-                    .any(|segment| tombstone.applies_to(segment))
-                || self
-                    .sealed_files
-                    .values()
-                    .any(|file| file.needs_erasure(tombstone))
-        });
-    }
-
     /// Returns the layers of the lowest full tier together with all newer, smaller layers.
     fn select_layers(&self) -> Option<Range<usize>> {
         let running = self.compactions.last();
         let first_index = running.map_or(0, |inputs| inputs.end + 1);
-        let candidates = self.layers[first_index..].iter().rev();
+        let candidates = self.files.layers[first_index..].iter().rev();
         let tiers: Vec<u32> = candidates.map(|layer| self.compute_tier(layer)).collect();
         (0..=*tiers.iter().max()?).find_map(|max_tier| {
             let selected = tiers.iter().take_while(|tier| **tier <= max_tier);
             let layer_count = selected.clone().count();
             let is_full = selected.filter(|tier| **tier == max_tier).count() as u64 >= TIER_FACTOR;
             (is_full || layer_count >= MAX_UNMERGED_LAYER_COUNT)
-                .then(|| self.layers.len() - layer_count..self.layers.len())
+                .then(|| self.get_layer_count() - layer_count..self.get_layer_count())
         })
     }
 
     fn compute_tier(&self, layer: &Layer) -> u32 {
         let unit_bytes = (self.config.memtable_bytes as u64).div_ceil(TIER_FACTOR.pow(3));
-        let byte_count: u64 = layer.iter().map(Segment::get_byte_count).sum();
-        (byte_count / unit_bytes).max(1).ilog(TIER_FACTOR)
+        (layer.get_byte_count() / unit_bytes)
+            .max(1)
+            .ilog(TIER_FACTOR)
     }
 }

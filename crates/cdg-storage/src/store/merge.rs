@@ -1,12 +1,13 @@
 //! Merges memtables and segments into one sorted sequence, for reads, flushes and compactions.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use super::memtable::{MemtableEntry, MemtableIterator};
 use super::tombstone::{RangeTombstone, TombstoneFilter};
 use crate::error::Result;
 use crate::key::{KeyRange, KeyRef};
-use crate::segment::{BlockCache, SealedReference, Segment, SegmentCursor, Value};
+use crate::segment::{BlockCache, Layer, SealedReference, Segment, SegmentCursor, Value};
 
 /// A position in one sorted input.
 pub(super) enum MergeInput<'a> {
@@ -95,18 +96,19 @@ impl<'a> Merger<'a> {
         });
     }
 
-    pub fn add_layer(&mut self, segments: &'a [Segment]) -> Result<()> {
-        let cursor = SegmentCursor::seek(segments, self.range, self.cache)?;
+    pub fn add_segment(&mut self, segment: &'a Arc<Segment>) -> Result<()> {
+        let cursor = SegmentCursor::seek_in_segment(segment, self.range, self.cache)?;
         self.add_source(MergeInput::Segments(cursor));
         Ok(())
     }
 
     /// `layers` is ordered from oldest to newest.
-    pub fn add_layers(&mut self, layers: &'a [Vec<Segment>]) -> Result<()> {
-        layers
-            .iter()
-            .rev()
-            .try_for_each(|layer| self.add_layer(layer))
+    pub fn add_layers(&mut self, layers: &'a [Layer]) -> Result<()> {
+        for layer in layers.iter().rev() {
+            let cursor = SegmentCursor::seek(layer, self.range, self.cache)?;
+            self.add_source(MergeInput::Segments(cursor));
+        }
+        Ok(())
     }
 
     fn add_source(&mut self, source: MergeInput<'a>) {

@@ -4,6 +4,8 @@
 //! segments. Memory does not depend on the number of keys: it is the two memtables, the block
 //! cache, and two keys for each segment.
 
+mod erasure;
+mod files;
 mod jobs;
 mod layout;
 mod memtable;
@@ -18,19 +20,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub(crate) use self::jobs::{CompactionJob, ErasureJob, FlushJob, ScrubJob};
-pub(crate) use self::layout::{Layout, LayoutMetadata};
+pub(crate) use self::erasure::ErasureJob;
+pub(crate) use self::files::{FileMap, FileMetadata, FileRole, StoredFile};
+pub(crate) use self::jobs::{CompactionJob, FlushJob, ScrubJob};
+pub(crate) use self::layout::{Layout, LayoutChanges, LayoutMetadata};
 pub(crate) use self::memtable::FrozenMemtable;
 use self::memtable::Memtable;
 pub(crate) use self::scrubber::Scrubber;
-pub(crate) use self::sealed::SealedFile;
 pub(crate) use self::size_meter::{MeasurementJob, SizeMeter};
 pub use self::snapshot::ShardSnapshot;
 pub(crate) use self::tombstone::RangeTombstone;
 use crate::config::StorageConfig;
 use crate::error::Result;
 use crate::key::{KeyRange, ShardId, get_successor};
-use crate::segment::{BlockCache, Segment};
+use crate::segment::BlockCache;
 
 /// Writes are visible at once, and become durable with the next checkpoint.
 pub struct SegmentStore {
@@ -82,6 +85,7 @@ impl SegmentStore {
             end: range.end.to_key(),
             generation: self.memtable.generation,
             is_due,
+            is_swept: false,
         };
         self.layout.add_tombstone(tombstone);
     }
@@ -93,8 +97,8 @@ impl SegmentStore {
             generation: self.memtable.generation,
             entries: self.memtable.clone_entries(shard),
             frozen_memtable: self.frozen_memtable.clone(),
-            layers: self.layout.layers.clone(),
-            sealed_files: self.layout.sealed_files.clone(),
+            layers: self.layout.get_files().layers.clone(),
+            sealed_files: self.layout.get_files().sealed_files.clone(),
             tombstones: self.layout.tombstones.clone(),
             cache: self.cache.clone(),
         }
@@ -152,6 +156,3 @@ impl SegmentStore {
         job.memtable
     }
 }
-
-/// Segments with ascending, disjoint key ranges.
-type Layer = Vec<Segment>;

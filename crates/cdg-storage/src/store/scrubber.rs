@@ -60,13 +60,11 @@ impl Scrubber {
             return None;
         }
         let numbers = layout.get_scrub_number()..self.end_number;
-        let remaining = layout
-            .list_segments()
-            .filter(|segment| numbers.contains(&segment.metadata.number));
-        let Some(segment) = remaining
-            .min_by_key(|segment| segment.metadata.number)
-            .cloned()
-        else {
+        let mut remaining = layout.get_files().files.range(numbers.start..);
+        let first = remaining
+            .next()
+            .filter(|(number, _)| numbers.contains(number));
+        let Some(segment) = first.map(|(_, file)| file.segment.clone()) else {
             self.end_number = 0;
             layout.set_scrub_number(0);
             return None;

@@ -3,12 +3,11 @@
 //! A sealed file is a segment outside the layers. The layers refer to its values by its ID and their
 //! key, so it can be rewritten without them. That happens only to erase values or to free garbage.
 
-use std::slice;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
 
-use super::tombstone::RangeTombstone;
 use crate::error::{Result, StorageError};
 use crate::file::FileName;
 use crate::key::{KeyRange, KeyRef};
@@ -18,26 +17,10 @@ use crate::segment::{BlockCache, Segment, SegmentCursor, Value};
 const GARBAGE_DIVISOR: u64 = 4;
 
 /// Keyed by ID, which is the segment number that the file was created with.
-pub(super) type SealedFiles = OrdMap<u64, SealedFile<Segment>>;
+pub(super) type SealedFiles = OrdMap<u64, Arc<Segment>>;
 
-#[derive(Clone, Debug)]
-pub(crate) struct SealedFile<S> {
-    pub segment: S,
-    /// The size of the values whose references have been dropped since the last rewrite.
-    pub garbage_bytes: u64,
-}
-
-impl SealedFile<Segment> {
-    /// Whether the file may hold values that `tombstone` deletes. `garbage_bytes` cannot rule that
-    /// out, because it omits the references that were lost with a damaged block.
-    pub(super) fn needs_erasure(&self, tombstone: &RangeTombstone) -> bool {
-        tombstone.applies_to(&self.segment)
-    }
-
-    pub(super) fn needs_rewrite(&self) -> bool {
-        self.garbage_bytes > self.segment.get_byte_count() / GARBAGE_DIVISOR
-            || !self.segment.lost_offsets.is_empty()
-    }
+pub(super) fn has_excess_garbage(file: &Segment, garbage_bytes: u64) -> bool {
+    garbage_bytes > file.get_byte_count() / GARBAGE_DIVISOR
 }
 
 pub(super) fn read_sealed_value(
@@ -51,7 +34,7 @@ pub(super) fn read_sealed_value(
             start: key,
             ..KeyRange::ALL
         };
-        let cursor = SegmentCursor::seek(slice::from_ref(&file.segment), range, cache)?;
+        let cursor = SegmentCursor::seek_in_segment(file, range, cache)?;
         if cursor.get_key() == Some(key)
             && let Value::Inline(bytes) = cursor.read_value()?
         {

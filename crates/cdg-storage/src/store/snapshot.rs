@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::Layer;
 use super::memtable::{FrozenMemtable, SortedEntries, iterate_shard};
 use super::merge::{MergeInput, Merger};
 use super::sealed::{SealedFiles, read_sealed_value};
 use super::tombstone::RangeTombstone;
 use crate::error::Result;
 use crate::key::{KeyRange, KeyRef, ShardId, get_successor};
-use crate::segment::{BlockCache, Value};
+use crate::segment::{BlockCache, Layer, Value};
 
 /// Later writes, erasures and compactions do not change it. It keeps replaced memtables in memory
 /// and replaced segments on disk, so it should be short-lived.

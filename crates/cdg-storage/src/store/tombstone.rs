@@ -1,7 +1,7 @@
 //! Range tombstones: deleted key ranges that some segment may still hold.
 //!
 //! They live in the manifest, not in segments. Each one hides older entries from reads and causes
-//! the segments that hold such entries to be rewritten. It is dropped when no such segment is left,
+//! the segments that hold such entries to be rewritten. It is dropped after a sweep of all segments,
 //! so every range deletion ends in physical erasure.
 
 use std::cmp::Reverse;
@@ -17,6 +17,8 @@ pub(crate) struct RangeTombstone {
     pub generation: u64,
     /// Whether its erasure must start now. It is not stored, so all are due after a restart.
     pub is_due: bool,
+    /// Whether it ends with the running [sweep](super::erasure).
+    pub is_swept: bool,
 }
 
 impl RangeTombstone {
