@@ -166,7 +166,7 @@ fn main() -> Result<()> {
             storage.get_store().put(shard, key, value.into());
             *entry_count += 1;
         }
-        times.measure_call(|| storage.begin_checkpoint(0, Bytes::new()));
+        times.measure_call(|| storage.begin_checkpoint(0, Vec::new()));
         times.run_tick(storage)
     };
     for &file_count in file_counts {
@@ -190,7 +190,7 @@ fn main() -> Result<()> {
         measure_phase("erasure of one key", |times| {
             let (shard, key) = create_key(entry_count / 2);
             storage.get_store().erase_key(shard, &key);
-            storage.begin_checkpoint(0, Bytes::new());
+            storage.begin_checkpoint(0, Vec::new());
             while storage.get_pending_erasure_count() > 0 {
                 times.run_tick(&mut storage)?;
             }

@@ -15,8 +15,8 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_varint};
 
 use crate::error::{Result, StorageError};
+use crate::fields::{read_sealed_file, read_segment, write_file};
 use crate::file::{Directory, File, FileName};
-use crate::manifest::{read_sealed_file, read_segment, write_file};
 use crate::store::{FileMap, FileMetadata, FileRole};
 
 const REMOVAL_TAG: u8 = 0;

@@ -16,6 +16,7 @@ mod config;
 mod disk;
 mod durable_position;
 mod error;
+mod fields;
 mod file;
 mod file_list;
 mod job;

@@ -214,7 +214,7 @@ impl Simulation {
         self.disk.set_full(false);
         self.restart(true);
         self.storage
-            .begin_checkpoint(0, encode_number(self.operations.len()));
+            .begin_checkpoint(0, vec![encode_number(self.operations.len())]);
         for _ in 0..700 {
             self.storage.handle_tick();
             self.storage.run_jobs().unwrap();

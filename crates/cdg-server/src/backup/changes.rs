@@ -7,24 +7,14 @@ use cdg_host::feed::{FEED_KEYS, FeedCursor, FeedEntry, KeyGroup};
 use cdg_host::store::WriteBatch;
 use cdg_node::ShardId;
 use cdg_sync::SyncError;
-use serde::{Deserialize, Serialize};
 
 use super::page::list_entries;
-use super::repository::{PageReference, find_page_index};
+use super::repository::{FeedInterval, PageReference, find_page_index};
 use super::scanner::Scanner;
 use crate::admin::{ScanRequest, create_decode_error};
 
 /// After a read of so many marks, the next one starts an epoch, so that later ones skip them.
 const MAX_REPEATED_MARK_COUNT: usize = 256;
-
-/// The part of a shard's history during which a generation was copied.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct FeedInterval {
-    /// The pages have every change from before it.
-    start: FeedCursor,
-    /// They have no later one, so a history without it may have lost changes that they hold.
-    end: FeedCursor,
-}
 
 pub(super) struct ShardChanges<'a> {
     scanner: &'a Scanner,

@@ -6,12 +6,12 @@ use std::io::{Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use cdg_host::feed::FeedCursor;
 use cdg_host::store::WriteBatch;
 use cdg_node::ShardId;
 use cdg_wire::Version;
 use serde::{Deserialize, Serialize};
 
-use super::changes::FeedInterval;
 use super::page::{HEADER_BYTES, apply_changes, decode_base, decode_batch, encode_changes};
 use crate::admin::PageDigest;
 use crate::files::{
@@ -68,6 +68,15 @@ impl Manifest {
 pub(super) struct BackupSource {
     pub cluster_id: ClusterId,
     pub timeline: u64,
+}
+
+/// The part of a shard's history during which a generation was copied.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct FeedInterval {
+    /// The pages have every change from before it.
+    pub start: FeedCursor,
+    /// They have no later one, so a history without it may have lost changes that they hold.
+    pub end: FeedCursor,
 }
 
 /// The entries from `start_key` up to the next page's `start_key`.

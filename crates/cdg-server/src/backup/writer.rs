@@ -14,10 +14,10 @@ use cdg_sync::SyncError;
 use cdg_wire::Version;
 use serde::Serialize;
 
-use super::changes::{FeedInterval, ShardChanges};
+use super::changes::ShardChanges;
 use super::ownership::{check_damaged_owner, check_owner};
 use super::redactions::add_late_redactions;
-use super::repository::{BackupSource, PageReference, Repository};
+use super::repository::{BackupSource, FeedInterval, PageReference, Repository};
 use super::retention::resolve_keep_count;
 use super::scanner::{ScanFunction, Scanner, create_scan_function};
 use super::verification::Verification;
@@ -218,7 +218,7 @@ fn copy_generation(
             .map(Vec::as_slice)
             .zip(previous_intervals),
     );
-    let mut writers = scanner.run_tasks(scan_shards, inputs.map(|input| create_writer(input)))?;
+    let mut writers = scanner.run_tasks(scan_shards, inputs.map(create_writer))?;
     let mut copy_section = |section, known_shards: &[Vec<PageReference>]| {
         let pairs = writers.iter_mut().zip(known_shards);
         scanner.run_tasks(
