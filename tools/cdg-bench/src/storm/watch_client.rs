@@ -36,7 +36,12 @@ pub fn prepare_directory(
 ) -> Result<()> {
     let mut clone = Command::new(program);
     target.endpoint.apply_to(&mut clone);
-    run_command(clone.args(["clone", thread]).arg(root))?;
+    run_command(
+        clone
+            .env_remove("CDG_CACHE")
+            .args(["clone", thread])
+            .arg(root),
+    )?;
     save_backlog(&Layout::discover(root)?.get_store_directory())?;
     let mut offline_watcher = Command::new(program);
     offline_watcher
