@@ -12,6 +12,7 @@ mod digest;
 mod edits;
 mod everyday;
 mod fleet;
+mod forks;
 mod git_merges;
 #[cfg(target_os = "linux")]
 mod link;
@@ -62,6 +63,8 @@ enum Command {
     Fleet(fleet::Arguments),
     /// Time subagent start and merge-back, live keystrokes and failover
     Everyday(everyday::Arguments),
+    /// Time a thousand forks that edit the same files and merge back
+    Forks(forks::Arguments),
     /// Time saves to one store from many processes, downloads, and a store of single keystrokes
     LocalStore(local_store::Arguments),
     /// Measure the memory of a replica that receives and reads millions of single saves
@@ -108,6 +111,7 @@ fn main() -> ExitCode {
         Command::Storm(arguments) => storm::run_command(&arguments),
         Command::Fleet(arguments) => fleet::run_command(&arguments),
         Command::Everyday(arguments) => everyday::run_command(&arguments),
+        Command::Forks(arguments) => forks::run_command(&arguments),
         Command::LiveReplica(arguments) => live_replica::run_command(&arguments),
         Command::LocalStore(arguments) => local_store::run_command(&arguments),
         Command::CommitLinks(arguments) => commit_links::run_command(&arguments),

@@ -43,6 +43,23 @@ pub fn get_process_cpu_ms(_pid: u32) -> f64 {
     0.0
 }
 
+/// Returns the resource use of the child processes that have ended.
+pub fn get_child_usage() -> libc::rusage {
+    // SAFETY: zeroed memory is a valid `rusage`, which is writable during the call.
+    unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_CHILDREN, &mut usage);
+        usage
+    }
+}
+
+/// Returns the user and system CPU time of the child processes that have ended.
+pub fn get_child_cpu_ms() -> f64 {
+    let usage = get_child_usage();
+    let times = [usage.ru_utime, usage.ru_stime].into_iter();
+    (times.map(|time| time.tv_sec as f64 * 1e3 + time.tv_usec as f64 / 1e3)).sum()
+}
+
 fn read_clock_ms(clock: libc::clockid_t) -> f64 {
     let mut time = libc::timespec {
         tv_sec: 0,

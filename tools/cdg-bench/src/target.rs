@@ -111,6 +111,24 @@ impl TargetArguments {
 }
 
 impl Target {
+    /// Returns a command that sees only the benchmark's cluster and its own home directory.
+    pub fn create_command(&self, program: impl AsRef<std::ffi::OsStr>) -> std::process::Command {
+        let mut command = std::process::Command::new(program);
+        let is_inherited = |name: &std::ffi::OsStr| {
+            name == "PATH" || name == "TMPDIR" || name == "RAYON_NUM_THREADS"
+        };
+        command
+            .env_clear()
+            .envs(std::env::vars_os().filter(|(name, _)| is_inherited(name)))
+            .env("HOME", self.scratch.join(""));
+        command.envs(
+            ["USER", "EMAIL", "GIT_AUTHOR_NAME", "GIT_COMMITTER_NAME"].map(|name| (name, AUTHOR)),
+        );
+        command.current_dir(self.scratch.join(""));
+        self.endpoint.apply_to(&mut command);
+        command
+    }
+
     /// Syncs `store` once over a new connection.
     pub fn sync_store(&self, store: &Store) -> Result<SyncReport> {
         Ok(start_driver(self.config.clone(), store)?.sync(STEP_TIMEOUT)?)

@@ -36,6 +36,17 @@ fn live_replica_reads_every_save() {
 }
 
 #[test]
+fn forks_merge_as_expected_through_each_interface() {
+    for interface in ["library", "rpc", "command-line"] {
+        let report = run_benchmark(&format!(
+            "forks --interface {interface} --nodes 1 --forks 8 --files 2 --lines 400 --deltas 200 --sites 10 --equal-changes"
+        ));
+        assert_eq!(report["model_checked_file_count"], 2);
+        assert!(report["all"]["conflict_count"]["max"].as_f64() > Some(0.0));
+    }
+}
+
+#[test]
 fn merge_matches_the_model_for_every_profile() {
     for profile in PROFILES {
         let report = run_benchmark(&format!(

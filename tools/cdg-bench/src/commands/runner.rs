@@ -182,20 +182,10 @@ impl Cell {
 }
 
 impl Runner {
-    /// Returns a command that sees only the benchmark's cluster and its own home directory.
+    /// As [`Target::create_command`], with one engine thread and the CPU limit.
     pub fn create_command(&self, program: impl AsRef<std::ffi::OsStr>) -> Command {
-        let mut command = Command::new(program);
-        command
-            .env_clear()
-            .envs(std::env::vars_os().filter(|(name, _)| name == "PATH" || name == "TMPDIR"));
-        command
-            .env("HOME", self.target.scratch.join(""))
-            .env("RAYON_NUM_THREADS", "1");
-        command.envs(
-            ["USER", "EMAIL", "GIT_AUTHOR_NAME", "GIT_COMMITTER_NAME"].map(|name| (name, "bench")),
-        );
-        command.current_dir(self.target.scratch.join(""));
-        self.target.endpoint.apply_to(&mut command);
+        let mut command = self.target.create_command(program);
+        command.env("RAYON_NUM_THREADS", "1");
         let limit = libc::rlimit {
             rlim_cur: self.cpu_limit_s,
             rlim_max: self.cpu_limit_s,
@@ -286,19 +276,11 @@ pub fn measure_process(sample_path: &std::path::Path, command: &[String]) -> Res
     let (status, time_ms) =
         measure_time(|| Ok(Command::new(&command[0]).args(&command[1..]).status()?))?;
     ensure!(status.success(), "the command ended with {status}");
-    // SAFETY: zeroed memory is a valid `rusage`, which is writable during the call.
-    let usage = unsafe {
-        let mut usage: libc::rusage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_CHILDREN, &mut usage);
-        usage
-    };
-    let cpu_times = [usage.ru_utime, usage.ru_stime]
-        .map(|time| time.tv_sec as f64 * 1e3 + time.tv_usec as f64 / 1e3);
     let unit_shift = if cfg!(target_os = "macos") { 20 } else { 10 };
     let sample = Sample {
         time_ms: round_figure(time_ms),
-        cpu_ms: round_figure(cpu_times.iter().sum()),
-        peak_memory_mib: (usage.ru_maxrss >> unit_shift) as f64,
+        cpu_ms: round_figure(system::get_child_cpu_ms()),
+        peak_memory_mib: (system::get_child_usage().ru_maxrss >> unit_shift) as f64,
     };
     Ok(fs::write(sample_path, json!(sample).to_string())?)
 }
