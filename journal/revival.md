@@ -75,7 +75,7 @@ Each range of seeds was new, and was run before the fixes that it led to. The fi
 | 4,000,000 | 100,000 | 3 | 1 |
 | 5,000,000, the final engine | 100,000 | 5 | 1 to 3 |
 
-The target of no violation is missed; see [the open bug](bugs/rare_merge_histories_lose_edits.md). The rate stopped falling at about 4 in 100,000:
+The target of no violation was missed; [later work](merge-doubts.md) continues it. The rate stopped falling at about 4 in 100,000:
 each range shows new kinds, most of them with a recreated file. Of the merges of clean sides, 26.4% conflict, against 26.1% before.
 
 `cdg-bench git-merges` gave the same counts as before, with the engine that ran the seeds from 3,400,000: no wrong file, and extra conflicts in 6 of

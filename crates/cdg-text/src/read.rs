@@ -146,14 +146,27 @@ impl Weave {
         graph: &Graph,
         clock: Clock,
         range: Range<u32>,
-        mut visit: impl FnMut(Fragment<'_>),
+        visit: impl FnMut(Fragment<'_>),
     ) -> Result<()> {
         self.select_version(graph, clock)?;
+        self.visit_selected_fragments(range, |_, _, _| false, visit)
+    }
+
+    /// Visits the fragments of the selected version. `is_omitted` gets each piece with the counts of that
+    /// version, and must be false for a visible one.
+    pub(crate) fn visit_selected_fragments(
+        &mut self,
+        range: Range<u32>,
+        is_omitted: impl Fn(&Piece, &DeletionLists, &[u16]) -> bool,
+        mut visit: impl FnMut(Fragment<'_>),
+    ) -> Result<()> {
         let (first_leaf, mut offset) = self.tree.find_preceding_leaf(range.start);
         let tree = &self.tree;
         for leaf in tree.list_leaves(first_leaf) {
             offset = tree.map_pieces(leaf, |pieces, deletions| {
                 let stretches = &tree.stretches;
+                let pieces = (pieces.iter())
+                    .filter(|piece| !is_omitted(piece, deletions, &stretches.counts));
                 visit_piece_fragments(stretches, deletions, offset, &range, pieces, &mut visit)
             })?;
             if offset > range.end {
@@ -287,16 +300,16 @@ fn list_cancelled_deletions(
 
 /// Visits the fragments in `range` of `pieces`, which start at `offset`. Returns the offset after
 /// them, or any offset after `range`.
-fn visit_piece_fragments(
+fn visit_piece_fragments<'a>(
     stretches: &Stretches,
     deletions: &DeletionLists,
     mut offset: u32,
     range: &Range<u32>,
-    pieces: &[Piece],
+    pieces: impl Iterator<Item = &'a Piece>,
     visit: &mut impl FnMut(Fragment<'_>),
 ) -> u32 {
-    let (mut deleters, mut cancelled_deletions) = (Vec::new(), Vec::new());
-    for piece in pieces.iter().filter(|piece| !piece.is_sentinel()) {
+    let (mut deleters, mut cancelled_deletions) = (SmallVec::<[_; 4]>::new(), Vec::new());
+    for piece in pieces.filter(|piece| !piece.is_sentinel()) {
         if offset < range.start {
             let end = offset + deletions.get_visible_range(piece, &stretches.counts).len() as u32;
             if end < range.start {

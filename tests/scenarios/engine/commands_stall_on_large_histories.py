@@ -9,7 +9,7 @@ With --control, each replacement follows the previous one.
 # /// cases
 # default = { duration_s = 10 }
 # conflicts = { duration_s = 25 }
-# "conflicts typing" = { duration_s = 25, needs = ["faketime"], failure = 'got .*: True' }
+# "conflicts typing" = { duration_s = 25, needs = ["faketime"] }
 # ///
 
 import glob

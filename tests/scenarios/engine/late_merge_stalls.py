@@ -5,7 +5,7 @@ speed or load of the machine. With --control, the earlier forks edit another fil
 """
 
 # /// cases
-# default = { duration_s = 30, needs = ["valgrind"], failure = 'got \d+ and \d+ instructions' }
+# default = { duration_s = 30, needs = ["valgrind"] }
 # ///
 
 import json

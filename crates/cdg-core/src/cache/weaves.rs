@@ -20,6 +20,8 @@ use crate::{Document, Error, Result, Source};
 
 /// Smaller weaves take less time to merge and read than waking other threads does.
 const MIN_PARALLEL_BYTES: usize = 256 << 10;
+/// A file that is being edited is packed instead of evicted if it has grown by this much since its load.
+const MIN_SPILLED_BYTES: usize = 1 << 20;
 
 /// A read of more files than the cache holds keeps only the weaves from this size on, and those in use.
 const MIN_RETAINED_BYTES: usize = 64 << 10;
@@ -237,6 +239,15 @@ impl<S: Source> Document<S> {
         );
         let mut evicted = others.evict_to(max_bytes.saturating_sub(used_bytes).max(max_bytes / 4));
         evicted.extend(pending.evict_to(options.get_replay_budget()));
+        // Replaying a few edits of a large file unpacks most of it again, so it stays in its packed form.
+        let is_unpacked = |cached: &mut Box<CachedWeave>| {
+            cached.is_live() && cached.get_memory_bytes() > cached.loaded_bytes + MIN_SPILLED_BYTES
+        };
+        for mut cached in Vec::from_iter(evicted.extract_if(.., is_unpacked)) {
+            if self.spill_weave(&mut cached).is_ok() {
+                self.insert_weave(cached);
+            }
+        }
         evicted.retain(|cached| cached.needs_snapshot(options));
         // A lost snapshot only costs a replay, so a full disk must not fail the read that evicts.
         self.save_weaves(&mut evicted).ok();

@@ -8,7 +8,8 @@ use cdg_delta::{BlobId, ConflictRecord, FileId, FileMode, Operation, RunHeader};
 use cdg_graph::{DeltaId, Graph, PagedList, PagedVec};
 use rustc_hash::FxHashMap;
 
-use super::{FileNumber, Register, RunNumber, RunRecord};
+use super::merges::MergeWrites;
+use super::{FileNumber, Register, RunKind, RunNumber, RunRecord, RunTable};
 
 #[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct FileRecord {
@@ -19,6 +20,9 @@ pub(crate) struct FileRecord {
     pub removals: Register<()>,
     pub resolutions: Register<()>,
     pub conflict_records: Vec<(DeltaId, Arc<ConflictRecord>)>,
+    pub merge_writes: MergeWrites,
+    /// Whether any splice has an origin, or any delta is a revival.
+    pub has_restored_text: bool,
     /// The records of splices and revivals, in the order in which their last deltas arrived.
     pub splice_runs: PagedVec<RunNumber>,
     pub splice_count: u64,
@@ -79,11 +83,14 @@ impl FileTable {
         header: &RunHeader,
         deltas: &RunRecord,
         run: RunNumber,
+        runs: &RunTable,
     ) {
         let Some(number) = deltas.file else { return };
         let (record, id) = (&mut self.records[number.0.get() as usize - 1], header.id);
         match &header.operation {
             Operation::Splices { .. } | Operation::Revive { .. } => {
+                record.has_restored_text |= matches!(header.operation, Operation::Revive { .. })
+                    || (header.attribution.as_ref()).is_some_and(|found| found.origin.is_some());
                 self.add_splices(graph, deltas, run)
             }
             Operation::CreateFile { path, mode, blob } => {
@@ -110,7 +117,13 @@ impl FileTable {
             Operation::Resolve { .. } => record.resolutions.add_write(graph, id, ()),
             Operation::MarkConflict {
                 record: conflict, ..
-            } => record.conflict_records.push((id, conflict.clone())),
+            } => {
+                let previous = (id.sequence.checked_sub(1))
+                    .and_then(|sequence| runs.find_record(DeltaId::new(id.actor, sequence)));
+                let follows_edit = previous.is_some_and(|run| run.kind == RunKind::Splices);
+                (record.merge_writes).add_record(graph, (id, conflict), follows_edit);
+                record.conflict_records.push((id, conflict.clone()));
+            }
             _ => {}
         }
     }
@@ -148,6 +161,8 @@ impl FileTable {
                 removals: Register::default(),
                 resolutions: Register::default(),
                 conflict_records: Vec::new(),
+                merge_writes: MergeWrites::default(),
+                has_restored_text: false,
                 splice_runs: PagedVec::default(),
                 splice_count: 0,
                 register_runs: Vec::new(),

@@ -206,7 +206,8 @@ impl Index {
                 .clone()
                 .map(|attribution| (id, attribution)),
         );
-        self.files.add_run(&self.graph, header, &record, run);
+        self.files
+            .add_run(&self.graph, header, &record, run, &self.runs);
         if self.runs[run].get_id() == id {
             self.add_operation(header, run);
         }

@@ -3,6 +3,7 @@
 mod branches;
 mod files;
 mod ingestion;
+mod merges;
 mod register;
 mod runs;
 mod sequence_list;
@@ -20,6 +21,7 @@ use smallvec::SmallVec;
 use self::branches::Branches;
 pub(crate) use self::files::FileRecord;
 use self::files::FileTable;
+pub(crate) use self::merges::is_check_record;
 pub(crate) use self::register::Register;
 use self::runs::RunTable;
 pub(crate) use self::runs::{RunEntry, RunKind, RunNumber, RunRecord};

@@ -10,9 +10,8 @@ use rustc_hash::FxHashMap;
 
 use super::anchors::AnchoredRange;
 use super::lines::Lines;
-use super::merge_writes::is_check_record;
 use super::text_conflicts::three_way::{diff_lines, split_lines};
-use crate::index::{FileRecord, Index, RunKind};
+use crate::index::{FileRecord, Index, RunKind, is_check_record};
 use crate::tree::FileState;
 use crate::{Document, Result, Source};
 

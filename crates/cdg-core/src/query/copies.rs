@@ -47,6 +47,12 @@ pub(super) struct RootSpan {
     pub merge_edit: Option<DeltaId>,
 }
 
+impl RootSpan {
+    pub fn get_range(&self) -> Range<u32> {
+        self.offset..self.offset + self.original.1.len() as u32
+    }
+}
+
 /// The text of a file at one version, by root.
 #[derive(Default)]
 pub(super) struct RootIndex {
@@ -149,16 +155,25 @@ impl RootIndex {
         self.copies.list_matches(&span.original, span.offset)
     }
 
-    /// Lists the visible text that `other` shows too.
-    pub fn list_shared_text(&self, other: &Self) -> Vec<(Range<u32>, ())> {
+    /// Returns whether a user has removed a file with text.
+    pub fn has_removals(&self) -> bool {
+        !self.removals.0.is_empty()
+    }
+
+    /// Lists the visible text that `other` shows too, with its offset there.
+    pub fn list_shared_text(&self, other: &Self) -> Vec<(Range<u32>, u32)> {
+        let get_shift = |span: &RootSpan| span.offset.wrapping_sub(span.original.1.start);
         let mut visible_text = RootRanges::default();
-        for RootSpan { original, .. } in &other.spans {
-            visible_text.add_range(original.0, &original.1, ());
+        for span in &other.spans {
+            visible_text.add_range(span.original.0, &span.original.1, get_shift(span));
         }
-        let spans = self.spans.iter();
-        Vec::from_iter(
-            spans.flat_map(|span| visible_text.list_matches(&span.original, span.offset)),
-        )
+        Vec::from_iter(self.spans.iter().flat_map(|span| {
+            let matches = visible_text.list_matches(&span.original, span.offset);
+            matches.map(move |(range, other_shift)| {
+                let index = range.start.wrapping_sub(get_shift(span));
+                (range, index.wrapping_add(other_shift))
+            })
+        }))
     }
 
     /// Lists the text that users have moved from `old` both to this file and to `other`, with the two insertions.

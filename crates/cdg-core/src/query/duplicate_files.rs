@@ -134,6 +134,16 @@ impl<S: Source> Document<S> {
                 }
             }
         }
+        // A file is replaced only by one that stays.
+        let removals = writes.iter().filter(|writes| writes.state.is_none());
+        let removed_files = FxHashSet::from_iter(removals.map(|writes| writes.file));
+        for writes in &mut writes {
+            if (writes.replacement).is_some_and(|file| removed_files.contains(&file))
+                && let Some(state) = self.tree.find_claim(writes.file)
+            {
+                *writes = plan_mode_write(state.clone());
+            }
+        }
         Ok(writes)
     }
 

@@ -7,7 +7,7 @@ use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::merge_sides::MergeSides;
-use super::path_merge::{FileWrites, GitBases, has_unshared_merge_splices};
+use super::path_merge::{FileWrites, GitBases};
 use super::text_conflicts::{FileCheck, LineEvidence};
 use crate::tree::FileState;
 use crate::{Conflict, ConflictKind, Document, Error, Result, Source, Unit};
@@ -149,13 +149,12 @@ impl<S: Source> Document<S> {
         versions: [&[DeltaId]; 2],
         sides: MergeSides,
     ) -> Result<FxHashMap<FileId, LineEvidence>> {
-        let (index, mut doubts) = (&self.index, FxHashMap::default());
-        let git_files = index.list_unshared_git_files(sides);
-        let files = Vec::from_iter(files.filter(|&file| {
-            git_files.contains(&file)
-                || (index.files.find_record(file))
-                    .is_some_and(|record| has_unshared_merge_splices(index, record, sides))
-        }));
+        let (mut rewritten_files, mut doubts) = (
+            self.index.list_unshared_git_files(sides),
+            FxHashMap::default(),
+        );
+        rewritten_files.extend(self.list_merge_edited_files(versions, sides)?);
+        let files = Vec::from_iter(files.filter(|file| rewritten_files.contains(file)));
         if !files.is_empty() {
             let base = self.intersect_versions(versions[0], versions[1])?;
             for file in files {

@@ -18,6 +18,11 @@ pub(super) struct MergeSides {
 }
 
 impl MergeSides {
+    /// Returns the clock of `side`, where the target is 0, and then that of the other.
+    pub fn get_clocks(self, side: usize) -> [Clock; 2] {
+        [side, 1 - side].map(|side| [self.target, self.source][side])
+    }
+
     /// Returns whether neither version contains all of `ids`, so that the merge brings them together.
     pub fn joins_deltas(self, graph: &Graph, ids: &[DeltaId]) -> bool {
         [self.target, self.source]

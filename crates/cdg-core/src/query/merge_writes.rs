@@ -9,7 +9,7 @@
 use cdg_delta::{Certainty, ConflictRecord, FileId, Operation};
 use cdg_graph::{ActorId, Clock, DeltaId, Frontier, Graph};
 
-use crate::index::{FileRecord, Index, RunKind};
+use crate::index::{FileRecord, Index};
 use crate::{ConflictKind, Document, Result, Source};
 
 /// The lower actors, whose first byte is 0, belong to merges. Their register writes thus lose against every
@@ -32,10 +32,6 @@ pub(crate) fn encode_replacement(removal: DeltaId) -> ConflictRecord {
     }
 }
 
-pub(super) fn is_check_record(record: &ConflictRecord) -> bool {
-    decode_tree_conflict(record).is_none() && decode_replacement(record).is_none()
-}
-
 /// Returns the removal that `record` names, if it is a replacement.
 fn decode_replacement(record: &ConflictRecord) -> Option<DeltaId> {
     match (&record.sides[0][..], &record.sides[1][..]) {
@@ -52,14 +48,8 @@ impl FileRecord {
         clock: Clock,
         delta: DeltaId,
     ) -> impl Iterator<Item = DeltaId> {
-        let records = self.conflict_records.iter().filter(move |(id, record)| {
-            let mut tips = record.sides.iter().flat_map(|side| side.iter());
-            is_check_record(record)
-                && graph.includes(clock, *id)
-                && graph.is_ancestor(delta, *id)
-                && !tips.any(|&tip| graph.is_ancestor(delta, tip))
-        });
-        records.map(|(id, _)| *id)
+        let record = self.merge_writes.find_record(delta);
+        record.filter(|&id| graph.includes(clock, id)).into_iter()
     }
 
     /// Returns whether a three-way check of this file in `clock` wrote `delta`.
@@ -107,27 +97,6 @@ impl Index {
     /// Returns whether neither git nor a merge wrote the removal `id`.
     pub(super) fn is_user_removal(&self, id: DeltaId) -> bool {
         id.actor >= MIN_USER_ACTOR && !self.is_git_write(id)
-    }
-
-    /// Lists the records of the merges that have edited the text of `file`, on all branches.
-    pub(super) fn list_editing_merges<'a>(
-        &'a self,
-        file: &'a FileRecord,
-    ) -> impl Iterator<Item = DeltaId> + 'a {
-        let records = file.conflict_records.iter().filter(|(id, record)| {
-            let previous = id
-                .sequence
-                .checked_sub(1)
-                .map(|sequence| DeltaId::new(id.actor, sequence));
-            previous.is_some_and(|previous| {
-                let mut tips = record.sides.iter().flat_map(|side| side.iter());
-                is_check_record(record)
-                    && (self.runs.find_record(previous))
-                        .is_some_and(|run| run.kind == RunKind::Splices)
-                    && !tips.any(|&tip| self.graph.is_ancestor(previous, tip))
-            })
-        });
-        records.map(|(id, _)| *id)
     }
 
     /// Returns the file by which a merge in `clock` has replaced that of `removal`. The record follows directly.

@@ -32,6 +32,8 @@ pub enum WordEvent {
     DeleteRepetition,
     /// A user has ended a conflict with two copies in a file, which a concurrent rewrite of one does not undo.
     KeepRepetition,
+    /// A user has ended a conflict that showed this many copies. Each concurrent deletion deletes one of them.
+    AcceptCopies(usize),
     /// A user has kept a file with the word, which outlasts the concurrent removals of that file.
     KeepFile,
     /// A merge has left it in one of several files, so a deletion need not apply to all equal words.
@@ -45,6 +47,8 @@ struct RegisterWrite {
     transactions: Version,
     /// `None` for a removal, after which any value may follow.
     value: Option<String>,
+    /// Whether it is a file's creation after a removal, which replaces no other write.
+    is_recreation: bool,
 }
 
 #[derive(Default)]
@@ -89,15 +93,24 @@ impl Ledger {
         writes.push(RegisterWrite {
             transactions: 1 << (self.versions.len() - 1),
             value: value.map(str::to_owned),
+            is_recreation: false,
         });
     }
 
     /// All creations of a file give its register one initial `value`, which any other write overrides.
     pub fn add_initial_value(&mut self, register: &str, value: &str) {
         let bit = 1 << (self.versions.len() - 1);
-        match self.registers.get_mut(register) {
-            Some(writes) => writes[0].transactions |= bit,
-            None => self.add_register_write(register, Some(value)),
+        let version = self.versions[self.versions.len() - 1];
+        let Some(writes) = self.registers.get_mut(register) else {
+            return self.add_register_write(register, Some(value));
+        };
+        writes[0].transactions |= bit;
+        if (writes.iter()).any(|write| write.value.is_none() && write.transactions & version != 0) {
+            writes.push(RegisterWrite {
+                transactions: bit,
+                value: Some(value.into()),
+                is_recreation: true,
+            });
         }
     }
 
@@ -109,6 +122,7 @@ impl Ledger {
                     | WordEvent::Unite
                     | WordEvent::RemoveUnseen
                     | WordEvent::KeepRepetition
+                    | WordEvent::AcceptCopies(_)
             )
         }) == 0
     }
@@ -253,6 +267,13 @@ impl Ledger {
                 && (line_deletions & !self.versions[index]).count_ones() < *skipped_count
         };
         let events = self.words.get(word).into_iter().flatten();
+        let current = version & !self.list_proper_ancestors(rewrites);
+        let accepted_counts = events.clone().map(|&(index, event)| match event {
+            WordEvent::AcceptCopies(count) if current >> index & 1 == 1 => {
+                count.saturating_sub((deletions & !self.versions[index]).count_ones() as usize)
+            }
+            _ => 0,
+        });
         let counts = events.map(|&(index, event)| match event {
             WordEvent::KeepFile => usize::from(is_kept(index)),
             WordEvent::KeepRepetition => usize::from(is_repetition_kept(index)),
@@ -263,14 +284,15 @@ impl Ledger {
         });
         [
             usize::from(live & !possibly_deleted != 0 && !is_hidden),
-            counts.sum(),
+            accepted_counts.fold(counts.sum(), usize::max),
         ]
     }
 
     /// Returns whether `value` is that of a write which no other one in `version` has replaced.
     pub fn permits_value(&self, register: &str, version: Version, value: &str) -> bool {
         let writes = &self.registers[register];
-        let later = (writes[1..].iter()).fold(0, |set, write| set | write.transactions);
+        let later = writes[1..].iter().filter(|write| !write.is_recreation);
+        let later = later.fold(0, |set, write| set | write.transactions);
         let replaced = self.list_proper_ancestors(later & version);
         writes.iter().any(|write| {
             write.transactions & version != 0

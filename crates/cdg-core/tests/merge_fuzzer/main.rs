@@ -2,7 +2,8 @@
 //! conflict, and that replicas agree.
 //!
 //! `CDG_SEED` sets the first seed and `CDG_SEED_COUNT` the number of histories. A failure prints the
-//! shrunk history: the replica, the branch, the action, and then each file and each `!conflict`.
+//! shrunk history: the replica, the branch, the action, and then each file and each `!conflict`. The writes
+//! of a merge precede it, each after a `+`.
 
 mod history;
 mod ledger;
@@ -88,7 +89,7 @@ fn histories_that_once_violated_the_ledger_keep_every_edit() {
 #[test]
 #[should_panic(expected = "violate the ledger")]
 fn the_known_rare_histories_keep_every_edit() {
-    let mut seeds = vec![5003500, 5012874, 5035942, 5063222, 5087227];
+    let mut seeds = vec![7293475, 9022052];
     seeds.retain(|&seed| run_history(&History::generate(seed)).is_err());
     assert!(seeds.is_empty(), "the seeds {seeds:?} violate the ledger");
 }

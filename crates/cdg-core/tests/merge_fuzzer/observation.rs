@@ -1,7 +1,7 @@
 //! What a replica shows at one version, and its differences from the ledger.
 
 use cdg_core::{ConflictKind, Document, MemorySource, Unit};
-use cdg_delta::FileMode;
+use cdg_delta::{FileId, FileMode};
 use cdg_graph::DeltaId;
 
 use crate::history::FILE_NAMES;
@@ -9,6 +9,7 @@ use crate::ledger::{Ledger, Version};
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct File {
+    pub id: FileId,
     pub path: String,
     pub mode: FileMode,
     pub text: String,
@@ -77,6 +78,7 @@ impl Observation {
         let files = document.list_files(version).unwrap().into_iter();
         let files = Vec::from_iter(files.map(|entry| File {
             text: document.read_file(version, &entry.path).unwrap(),
+            id: entry.file,
             path: entry.path.to_string(),
             mode: entry.mode,
         }));
@@ -138,6 +140,30 @@ impl Observation {
             .iter()
             .filter(|file| file.get_name() == name)
             .count()
+    }
+
+    /// Returns whether a file that was created at `name` is removed in `later`, even if another replaces it.
+    pub fn has_removed_file(&self, later: &Self, name: &str) -> bool {
+        (self.files.iter().filter(|file| file.get_name() == name))
+            .any(|file| later.files.iter().all(|other| other.id != file.id))
+    }
+
+    /// Returns the greatest number of copies of `word` in the merged text of one overlap.
+    pub fn count_word_in_overlap(&self, word: &str) -> usize {
+        let texts = (self.conflicts.iter()).filter_map(|conflict| conflict.texts.first());
+        let counts = texts.map(|text| list_words(text).filter(|other| *other == word).count());
+        counts.max().unwrap_or(0)
+    }
+
+    /// Returns whether a side of an overlap has `word` twice.
+    pub fn has_side_with_repetition(&self, word: &str) -> bool {
+        let mut sides = (self.conflicts.iter()).flat_map(|conflict| conflict.texts.iter().skip(2));
+        sides.any(|text| list_words(text).filter(|other| *other == word).count() > 1)
+    }
+
+    /// Lists the files that have `word`.
+    pub fn list_files_with(&self, word: &str) -> impl Iterator<Item = &File> {
+        (self.files.iter()).filter(move |file| list_words(&file.text).any(|other| other == word))
     }
 
     pub fn count_tree_conflicts(&self, name: &str) -> usize {
@@ -257,9 +283,20 @@ impl Observation {
 impl std::fmt::Display for Observation {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let flatten = |text: &str| text.trim_end().replace('\n', " ");
-        for File { path, mode, text } in &self.files {
+        for File {
+            id,
+            path,
+            mode,
+            text,
+        } in &self.files
+        {
             let suffix = if *mode == FileMode::Regular { "" } else { "*" };
-            write!(formatter, " {path}{suffix}[{}]", flatten(text))?;
+            write!(
+                formatter,
+                " {path}{suffix}#{:.3}[{}]",
+                id.to_string(),
+                flatten(text)
+            )?;
         }
         for ListedConflict { kind, path, texts } in &self.conflicts {
             write!(

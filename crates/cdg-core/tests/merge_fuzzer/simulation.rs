@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use cdg_core::{Commit, Document, MAIN_BRANCH, MemorySource, Transaction, Unit, Writer};
-use cdg_delta::{FileMode, GitRecord, Origin};
+use cdg_delta::{FileMode, GitRecord, Operation, Origin, Run};
 use cdg_graph::ActorId;
 use rand::prelude::*;
 
@@ -79,6 +79,17 @@ fn begin_git_change(writes: &mut Writes<'_>) {
         .unwrap();
     writes.add_git_record(record, Some(message)).unwrap();
     writes.set_cause(Some(message), false).unwrap();
+}
+
+/// Describes a merge's write to a file.
+fn describe_write(run: &Run) -> Option<String> {
+    let file = run.header.operation.get_file()?.to_string();
+    let description = match &run.header.operation {
+        Operation::Splices { .. } => format!("{:?}", Vec::from_iter(run.body.list_splices())),
+        Operation::MarkConflict { record, .. } => format!("MarkConflict {:?}", record.regions),
+        operation => format!("{operation:?}").split(' ').next()?.to_owned(),
+    };
+    Some(format!("#{file:.3} {description}"))
 }
 
 impl Simulation {
@@ -233,6 +244,7 @@ impl Simulation {
                 [_, 0]
                     if self.ledger.is_hidden(word, version)
                         && (old.count_files(&word[..1]) > 1
+                            || old.has_side_with_repetition(word)
                             || self.ledger.is_written_again(word, version)) =>
                 {
                     WordEvent::Hide {
@@ -243,6 +255,9 @@ impl Simulation {
                     is_file_removal: new.files.len() < old.files.len(),
                 },
                 [old_count, count] if count < old_count && old.count_files(&word[..1]) > 1 => {
+                    if old.list_files_with(word).count() == 1 {
+                        (self.ledger).add_word_event(word, WordEvent::DeleteRepetition);
+                    }
                     // The remaining copy may be in a file whose removal is still undecided.
                     match new.is_in_conflict(&Deviation::Revived(word.into()))
                         && new.files.len() < old.files.len()
@@ -280,10 +295,13 @@ impl Simulation {
                     .filter(|other| (&other.0, &other.1) == (register, value))
                     .count()
             };
-            if old_registers.iter().all(|(other, _)| other != register) {
+            let count_files = |registers: &[(String, String)]| {
+                (registers.iter().filter(|(other, _)| other == register)).count()
+            };
+            if count_files(&old_registers) == 0 {
                 self.ledger.add_initial_value(register, value);
             } else if count_value(&old_registers) != count_value(&new_registers)
-                || old_registers.len() != new_registers.len()
+                || count_files(&old_registers) != count_files(&new_registers)
             {
                 self.ledger.add_register_write(register, Some(value));
             }
@@ -327,6 +345,13 @@ impl Simulation {
         for word in repeated_words {
             self.ledger.add_word_event(word, WordEvent::KeepRepetition);
         }
+        for word in std::collections::BTreeSet::from_iter(new.list_words()) {
+            let (count, deviation) = (new.count_word(word), Deviation::Doubled(word.into()));
+            if count > 1 && old.count_word_in_overlap(word) > 1 && !new.is_in_conflict(&deviation) {
+                (self.ledger).add_word_event(word, WordEvent::AcceptCopies(count));
+                (self.ledger.known_lines).insert(format!("{word}\n{word}\n"));
+            }
+        }
         self.add_file_events(head, &old, &new);
         self.check_head(head, action)
     }
@@ -337,7 +362,7 @@ impl Simulation {
         for word in Vec::from_iter(self.ledger.list_words().cloned()) {
             let (name, count) = (&word[..1], new.count_word(&word));
             let file_count = new.count_files(name);
-            if file_count < old.count_files(name) && old.count_word(&word) == 0 {
+            if old.has_removed_file(new, name) && old.count_word(&word) == 0 {
                 self.ledger.add_word_event(&word, WordEvent::RemoveUnseen);
             }
             let hidden_word = Deviation::Dropped(word.clone());
@@ -400,7 +425,7 @@ impl Simulation {
         let number = 200 + seed % 9800;
         let new_line = format!("{}{number}\n", file.get_name());
         let end = offset + line.len() as u64;
-        let step = (head, &*format!("{change:?}"));
+        let step = (head, &*format!("{change:?} {}", line.trim_end()));
         let is_new = observation
             .list_lines()
             .all(|other| !other.contains(&number.to_string()));
@@ -573,6 +598,9 @@ impl Simulation {
         commit: Commit,
         sides: [&Observation; 2],
     ) {
+        for run in &commit.runs[..] {
+            self.log += &describe_write(run).map_or(String::new(), |text| format!("  + {text}\n"));
+        }
         self.save_commit(head, parents, true, commit);
         let result = self.observe_head(head);
         for word in result.list_words() {
@@ -633,8 +661,19 @@ impl Simulation {
         self.ledger.add_merge_sides(versions);
         self.check_head(head, &format!("merge {}", source.branch))?;
         let result = self.observe_head(head);
+        // The sides have the word in different files at different paths, and users have removed both.
+        let is_removed_twice = |word| {
+            let [first, second] = sides
+                .each_ref()
+                .map(|side| Vec::from_iter(side.list_files_with(word)));
+            matches!((&first[..], &second[..]), ([first], [second])
+                if first.path != second.path && first.id != second.id)
+                && sides.iter().all(|side| side.count_files(&word[..1]) == 1)
+                && result.count_files(&word[..1]) == 0
+        };
         let lost_word = sides[0].list_words().find(|&word| {
             sides[1].count_word(word) > 0
+                && !is_removed_twice(word)
                 && (sides.iter().all(|side| side.count_files(&word[..1]) == 1)
                     || !self.ledger.is_ever_deleted(word, self.get_version(head)))
                 && result.count_word(word) == 0

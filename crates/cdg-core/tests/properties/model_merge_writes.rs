@@ -163,6 +163,25 @@ impl Version<'_> {
                 .filter(|other| other.deleters.is_empty())
                 .count()
         };
+        // The copies of each character that only merges have deleted, unless one is visible or a user's deletion.
+        let (mut lost_copies, mut kept_roots) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (index, (character, &(own, original))) in file.characters.iter().zip(&roots).enumerate()
+        {
+            let (deleters, root) = (&character.deleters, original.unwrap_or(own));
+            let is_by_user = |&id| !self.is_merge_splice(file, id) && !self.is_git_write(id);
+            if deleters.is_empty() || deleters.iter().any(is_by_user) {
+                kept_roots.push(root);
+            } else if deleters.iter().all(|&id| self.is_merge_splice(file, id)) {
+                lost_copies.entry(root).or_default().push((index, deleters));
+            }
+        }
+        lost_copies.retain(|root, _| !kept_roots.contains(root));
+        for copies in lost_copies.values() {
+            let offset = get_offset(copies[0].0);
+            for &other in copies[1..].iter().flat_map(|copy| copy.1) {
+                pairs.extend(copies[0].1.iter().map(|&id| (offset..offset, [id, other])));
+            }
+        }
         // For visible text that a merge has copied or revived, or a user has restored: its last delta, whether
         // that is a merge's, its first root, and the root to which deletions apply.
         let describe_copy = |character: &Character, (own, original): (Root, Option<Root>)| {

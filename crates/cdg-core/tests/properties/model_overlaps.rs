@@ -30,6 +30,10 @@ struct Text<'a> {
     starts: Vec<usize>,
     edits: Vec<Edit>,
     records: Vec<(DeltaId, &'a ConflictRecord)>,
+    /// The recorded regions that only edits without their record have corrected, each with that record.
+    unseen_regions: Vec<(Range<usize>, DeltaId)>,
+    /// The recorded regions that only a descendant of their record can correct, each with that record.
+    required_records: Vec<(Range<usize>, DeltaId)>,
 }
 
 fn list_ids(edits: &[&Edit]) -> Vec<DeltaId> {
@@ -94,15 +98,18 @@ impl Text<'_> {
             })
     }
 
-    fn is_checked(&self, pair: [DeltaId; 2]) -> bool {
-        self.records.iter().any(|(_, record)| {
+    fn is_checked(&self, pair: [DeltaId; 2], line: Option<usize>) -> bool {
+        self.records.iter().any(|(id, record)| {
+            let is_unseen = self.unseen_regions.iter().any(|(lines, other)| {
+                other == id && line.is_some_and(|line| lines.start <= line && line <= lines.end)
+            });
             let [first, second] = pair.map(|id| {
                 record
                     .sides
                     .each_ref()
                     .map(|side| self.is_in_version(id, side))
             });
-            first[0] != first[1] && second == [first[1], first[0]]
+            first[0] != first[1] && second == [first[1], first[0]] && !is_unseen
         })
     }
 
@@ -157,15 +164,31 @@ impl Text<'_> {
             })
     }
 
-    fn is_corrected(&self, lines: &Range<usize>, sides: &[DeltaId]) -> bool {
+    fn list_corrections(&self, lines: &Range<usize>, sides: &[DeltaId]) -> Vec<&Edit> {
         let mut corrections = self.list_edits(lines);
         corrections.retain(|edit| {
             self.version.descends_from_all(edit.id, sides)
                 && !self.version.is_merge_splice(self.file, edit.id)
         });
         corrections
-            .iter()
-            .any(|edit| self.was_adjacent(edit, lines))
+    }
+
+    fn has_adjacent_correction(&self, lines: &Range<usize>, sides: &[DeltaId]) -> bool {
+        let has_unseen_deletion = |correction: DeltaId| {
+            self.edits.iter().any(|edit| {
+                (lines.clone().skip(1)).any(|line| edit.slot == 2 * line)
+                    && !self.is_in_version(edit.id, &[correction])
+                    && !self.version.descends_from_all(edit.id, sides)
+                    && !self.version.is_merge_splice(self.file, edit.id)
+            })
+        };
+        (self.list_corrections(lines, sides).iter())
+            .any(|edit| self.was_adjacent(edit, lines) && !has_unseen_deletion(edit.id))
+    }
+
+    fn is_corrected(&self, lines: &Range<usize>, sides: &[DeltaId]) -> bool {
+        let corrections = self.list_corrections(lines, sides);
+        self.has_adjacent_correction(lines, sides)
             && lines.clone().all(|line| {
                 let mut mixed_edits = self.list_mixed_edits(line, sides).into_iter();
                 !mixed_edits.any(|id| self.is_in_version(id, sides))
@@ -177,10 +200,13 @@ impl Text<'_> {
 
     /// Returns whether corrections beside `lines` have given them the text of one of `sides`.
     fn is_side_restored(&self, lines: &Range<usize>, sides: &[DeltaId]) -> bool {
+        let records = (self.required_records.iter())
+            .filter(|(part, _)| lines.start <= part.start && part.end <= lines.end);
+        let seen_deltas = Vec::from_iter(records.map(|(_, id)| id).chain(sides).copied());
         let has_correction = |&line: &usize| {
             self.edits.iter().any(|edit| {
                 edit.slot == 2 * line + 1
-                    && self.version.descends_from_all(edit.id, sides)
+                    && self.version.descends_from_all(edit.id, &seen_deltas)
                     && !self.version.is_merge_splice(self.file, edit.id)
             })
         };
@@ -210,13 +236,13 @@ impl Text<'_> {
             })
     }
 
-    fn is_settled(&self, pair: [DeltaId; 2]) -> bool {
-        self.version.is_resolved(self.file, &pair) || self.is_checked(pair)
+    fn is_settled(&self, pair: [DeltaId; 2], line: Option<usize>) -> bool {
+        self.version.is_resolved(self.file, &pair) || self.is_checked(pair, line)
     }
 
     /// Returns whether two edits at the gap before `line` conflict, or `None` if they made equal deletions.
     fn compare_edits(&self, line: usize, [tip, other]: [DeltaId; 2]) -> Option<bool> {
-        if self.is_settled([tip, other]) {
+        if self.is_settled([tip, other], Some(line)) {
             return Some(false);
         }
         let effects = self.list_effects(&(line..line), [&[tip], &[other]]);
@@ -229,11 +255,22 @@ impl Text<'_> {
                     && effect.is_subset(other)
                     && self.version.is_merge_splice(self.file, id))
         };
-        (first != second || first.contains(&None)).then(|| {
+        if first == second && !first.contains(&None) {
+            let has_hidden_deletion = |[own, other]: [DeltaId; 2]| {
+                self.list_edits(&(line..line)).iter().any(|edit| {
+                    let insertion = edit.deleted.and_then(|(_, origin)| origin);
+                    self.is_in_version(edit.id, &[own])
+                        && insertion.is_some_and(|id| !self.is_in_version(id, &[other]))
+                })
+            };
+            return (has_hidden_deletion([tip, other]) || has_hidden_deletion([other, tip]))
+                .then_some(false);
+        }
+        Some(
             !is_redundant(tip, &first, &second)
                 && !is_redundant(other, &second, &first)
-                && !self.is_live_typing(&effects, &[])
-        })
+                && !self.is_live_typing(&effects, &[]),
+        )
     }
 
     fn has_conflict(&self, line: usize, tips: &[DeltaId]) -> bool {
@@ -250,17 +287,28 @@ impl Text<'_> {
                 None => distinct_tips.push(tip),
             }
         }
-        let mut shared_edits = list_ids(&self.list_edits(&(line..line)));
-        shared_edits.retain(|&id| {
-            (self.records.iter()).any(|(_, record)| {
-                record.sides[0] != record.sides[1]
-                    && record.sides.iter().all(|side| self.is_in_version(id, side))
+        let records = Vec::from_iter(self.records.iter().map(|(_, record)| &record.sides));
+        let checks = records.iter().filter(|sides| {
+            (0..2).all(|side| {
+                (tips.iter()).any(|&tip| {
+                    self.is_in_version(tip, &sides[side])
+                        && !self.is_in_version(tip, &sides[1 - side])
+                })
             })
         });
-        (self.version.model.list_maximal(&shared_edits).iter()).any(|&other| {
-            (tips.iter()).any(|&tip| {
-                !self.is_in_version(other, &[tip])
-                    && self.compare_edits(line, [tip, other]) == Some(true)
+        let mut record_lists = checks.map(std::slice::from_ref).chain([&records[..]]);
+        record_lists.any(|records| {
+            let mut shared_edits = list_ids(&self.list_edits(&(line..line)));
+            shared_edits.retain(|&id| {
+                (records.iter()).any(|sides| {
+                    sides[0] != sides[1] && sides.iter().all(|side| self.is_in_version(id, side))
+                })
+            });
+            (self.version.model.list_maximal(&shared_edits).iter()).any(|&other| {
+                (tips.iter()).any(|&tip| {
+                    !self.is_in_version(other, &[tip])
+                        && self.compare_edits(line, [tip, other]) == Some(true)
+                })
             })
         })
     }
@@ -330,6 +378,8 @@ impl Text<'_> {
                 edits: edits.cloned().collect(),
                 starts: self.starts.clone(),
                 records: self.records.clone(),
+                unseen_regions: self.unseen_regions.clone(),
+                required_records: Vec::new(),
                 ..*self
             };
             if let Some(tips) = text.find_conflicting_tips(line)
@@ -374,7 +424,7 @@ impl Text<'_> {
     }
 
     fn find_recorded_region(
-        &self,
+        &mut self,
         id: DeltaId,
         record: &ConflictRecord,
         (offset, length): (u32, u32),
@@ -436,10 +486,21 @@ impl Text<'_> {
         } else {
             &sides[..]
         };
-        let is_cleared = self.is_live_typing(&effects, &hidden_ids)
+        if self.is_live_typing(&effects, &hidden_ids)
             || self.version.is_resolved(self.file, seen_deltas)
-            || self.is_corrected(&lines, seen_deltas);
-        (!is_cleared).then_some((lines, sides))
+        {
+            return None;
+        }
+        if self.is_corrected(&lines, seen_deltas) {
+            if !self.has_adjacent_correction(&lines, &[id]) {
+                self.unseen_regions.push((lines, id));
+            }
+            return None;
+        }
+        if seen_deltas == [id] {
+            self.required_records.push((lines.clone(), id));
+        }
+        Some((lines, sides))
     }
 }
 
@@ -484,15 +545,17 @@ impl Version<'_> {
                 }
                 _ => None,
             });
-        let text = Text {
+        let mut text = Text {
             version: self,
             file,
             starts,
             edits,
             records: records.collect(),
+            unseen_regions: Vec::new(),
+            required_records: Vec::new(),
         };
-        let mut regions = text.list_unchecked_regions();
-        for &(id, record) in &text.records {
+        let mut regions = Vec::new();
+        for (id, record) in text.records.clone() {
             regions.extend(
                 record
                     .regions
@@ -500,9 +563,10 @@ impl Version<'_> {
                     .filter_map(|&region| text.find_recorded_region(id, record, region)),
             );
         }
+        regions.extend(text.list_unchecked_regions());
         for (range, sides) in self.list_merge_races(file) {
             let lines = text.find_lines(range.start as u64, range.end as u64);
-            if !text.is_settled(sides) && !text.is_corrected(&lines, &sides) {
+            if !text.is_settled(sides, None) && !text.is_corrected(&lines, &sides) {
                 regions.push((lines, sides.to_vec()));
             }
         }

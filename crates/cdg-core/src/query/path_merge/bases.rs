@@ -8,7 +8,7 @@
 //! - Once git has brought the changes of the source into the target, they are part of the base.
 
 use cdg_delta::FileId;
-use cdg_graph::{Clock, DeltaId};
+use cdg_graph::{Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
 use super::file_version::{
@@ -26,6 +26,8 @@ pub(super) const MAX_COMPARED_VERSION_COUNT: usize = 256;
 #[derive(Clone)]
 pub(super) struct GitWrite {
     pub change_index: usize,
+    /// The record of that change.
+    pub delta: DeltaId,
     /// The result of [`Document::defines_start`]. Such a change merges nothing.
     pub defines_start: bool,
     pub old: Option<FileVersion>,
@@ -54,30 +56,35 @@ pub(super) struct BaseFinder<'a, S> {
     pub ancestry: Vec<(std::sync::Arc<str>, Option<DeltaId>)>,
 }
 
-/// Returns whether one of `writes` made the change from `base` to `changed`, and no later one undid it.
+/// Returns whether one of `writes` made the change from `base` to `changed`, and no later one undid it. A write
+/// undoes only its ancestors.
 fn is_merged_by_git(
+    graph: &Graph,
     writes: &[GitWrite],
     base: &Option<FileVersion>,
     changed: &Option<FileVersion>,
 ) -> bool {
     let has_change = |version| contains_changes([base, changed, version]);
-    // The result before each write. Returning to that version, as a reset or `git stash pop` does, restores it.
-    let (mut earlier_results, mut is_merged) = (Vec::new(), false);
-    for GitWrite {
-        old,
-        new,
-        defines_start,
-        ..
-    } in writes
-    {
-        earlier_results.push((old, is_merged));
-        is_merged = match earlier_results.iter().rfind(|(version, _)| *version == new) {
-            Some(&(_, result)) => result,
-            None if has_change(old) == has_change(new) => is_merged,
-            None => has_change(new) && !defines_start,
+    // The results before and after each write, and the indexes of the causally maximal writes.
+    let (mut results, mut tips) = (Vec::<[bool; 2]>::new(), Vec::new());
+    for (index, write) in writes.iter().enumerate() {
+        let is_ancestor = |other: &usize| graph.is_ancestor(writes[*other].delta, write.delta);
+        let latest_ancestor = (0..index).rfind(is_ancestor);
+        let parents = tips.extract_if(.., |tip| is_ancestor(tip));
+        let was_merged = (parents.chain(latest_ancestor))
+            .fold(false, |result, parent| result | results[parent][1]);
+        // Returning to the version before a write, as a reset or `git stash pop` does, restores its result.
+        let undone =
+            (0..index).rfind(|other| writes[*other].old == write.new && is_ancestor(other));
+        let is_merged = match undone {
+            Some(undone) => results[undone][0],
+            None if has_change(&write.old) == has_change(&write.new) => was_merged,
+            None => has_change(&write.new) && !write.defines_start,
         };
+        results.push([was_merged, is_merged]);
+        tips.push(index);
     }
-    is_merged
+    tips.iter().any(|&tip| results[tip][1])
 }
 
 /// Returns the base after git has brought `version` into the `target`. It keeps its mode if neither the target
@@ -113,7 +120,7 @@ impl<S: Source> BaseFinder<'_, S> {
     ) -> Result<Option<FileVersion>> {
         let (shared_version, mut steps) = (base.clone(), Vec::new());
         for write in target_writes {
-            let delta = self.target_changes[write.change_index].delta;
+            let delta = write.delta;
             if let Some(commit) = self.read_git_base(delta, write)
                 && self.follows_base(delta)?
             {
@@ -128,7 +135,7 @@ impl<S: Source> BaseFinder<'_, S> {
             }
         }
         for write in source_writes {
-            let delta = self.source_changes[write.change_index].delta;
+            let delta = write.delta;
             if self.document.index.graph.includes(self.base_clock, delta) {
                 continue;
             }
@@ -161,8 +168,10 @@ impl<S: Source> BaseFinder<'_, S> {
         let shared_changes = self.document.list_group_changes(group, shared_clock);
         // Each earlier version of the source, with its base and its step.
         let mut history = vec![(shared_version, base.clone(), None)];
-        let mut imported_count = 0;
+        // The steps that have moved the base. A version that lacks one of them cannot replace it.
+        let (mut imported_count, mut base_steps) = (0, Vec::new());
         for (id, step) in steps {
+            let old_base = base.clone();
             let version = match step {
                 Step::Edit(file) => {
                     // The source did not start at the base if it has merged the target since.
@@ -182,6 +191,7 @@ impl<S: Source> BaseFinder<'_, S> {
                         let reverted = retain_merged_changes([&write.old, &reverted, &merged]);
                         base = move_base([&base, &write.old, &reverted]);
                     }
+                    base_steps.extend((base != old_base).then_some(id));
                     continue;
                 }
                 Step::Git(write) => {
@@ -235,19 +245,20 @@ impl<S: Source> BaseFinder<'_, S> {
                     write.new.clone()
                 }
             };
-            if is_merged_by_git(target_writes, &base, &version)
-                && shared_changes
+            if is_merged_by_git(&self.document.index.graph, target_writes, &base, &version)
+                && (shared_changes
                     .iter()
-                    .all(|&(change, _)| self.document.index.graph.is_ancestor(change, id))
-                && (contains_changes([&base, &version, target])
-                    || is_merged_by_git(
-                        &self.select_possible_merges(group, target_writes)?,
-                        &base,
-                        &version,
-                    ))
+                    .map(|(change, _)| change)
+                    .chain(&base_steps))
+                .all(|&change| self.document.index.graph.is_ancestor(change, id))
+                && (contains_changes([&base, &version, target]) || {
+                    let writes = self.select_possible_merges(group, target_writes)?;
+                    is_merged_by_git(&self.document.index.graph, &writes, &base, &version)
+                })
             {
                 base = adopt_version(base, &version, target, target_writes);
             }
+            base_steps.extend((base != old_base).then_some(id));
             history.push((version, base.clone(), Some(id)));
         }
         Ok(base)
@@ -286,13 +297,10 @@ impl<S: Source> BaseFinder<'_, S> {
         group: &FileGroup,
         write: &GitWrite,
     ) -> Result<Option<DeltaId>> {
-        if !(self.git_bases).contains_key(&self.source_changes[write.change_index].delta) {
+        if !(self.git_bases).contains_key(&write.delta) {
             return Ok(None);
         }
-        let (index, delta) = (
-            &self.document.index,
-            self.source_changes[write.change_index].delta,
-        );
+        let (index, delta) = (&self.document.index, write.delta);
         let has_write =
             |side: &[DeltaId]| side.iter().any(|&tip| index.graph.is_ancestor(delta, tip));
         let mut merges = Vec::new();
@@ -367,7 +375,7 @@ impl<S: Source> BaseFinder<'_, S> {
 
     /// Returns the file of `write` in the commit that [`GitBases`] describes, if that is known.
     fn read_shared_commit(&mut self, write: &GitWrite) -> Result<Option<Option<FileVersion>>> {
-        match self.read_git_base(self.source_changes[write.change_index].delta, write) {
+        match self.read_git_base(write.delta, write) {
             None => self.infer_shared_commit(write),
             file => Ok(file),
         }
@@ -485,6 +493,7 @@ impl<S: Source> Document<S> {
             for (&index, (old, new)) in files.keys().zip(old.into_iter().zip(new)) {
                 writes[index].extend((old != new).then_some(GitWrite {
                     change_index,
+                    delta: change.delta,
                     defines_start,
                     old,
                     new,

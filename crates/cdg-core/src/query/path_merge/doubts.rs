@@ -5,6 +5,9 @@
 //! - A base may lack a line because git has deleted it, which a merge undoes. A user's deletion of that
 //!   line, or of its copy, then looks like the other side's insertion.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId, Graph};
 use rustc_hash::FxHashSet;
@@ -67,7 +70,7 @@ pub(super) fn select_open_conflicts(
 /// not count, unless the line is empty.
 fn list_matching_lines<T>(
     lines: &Lines<'_>,
-    matches: impl Iterator<Item = (std::ops::Range<u32>, T)>,
+    matches: impl Iterator<Item = (Range<u32>, T)>,
     must_cover: bool,
 ) -> Vec<usize> {
     let mut matches = Vec::from_iter(matches.map(|(range, _)| range));
@@ -88,6 +91,33 @@ fn list_matching_lines<T>(
     indexes
 }
 
+/// Splits `range` by `lines`, and lists the parts that have a letter or a digit, each with its line.
+fn list_line_parts(
+    lines: &Lines<'_>,
+    range: Range<u32>,
+) -> impl Iterator<Item = (usize, Range<u32>)> {
+    lines.find_lines(&range).filter_map(move |line| {
+        let part = range.start.max(lines.get_start(line))..range.end.min(lines.get_start(line + 1));
+        (lines.get_text(part.clone()).contains(char::is_alphanumeric)).then_some((line, part))
+    })
+}
+
+/// Lists the pairs of different lines of two sides that have common characters. `shared_text` has ranges of the
+/// first side, each with its offset in the second.
+fn list_variants(
+    [first, second]: [&Lines<'_>; 2],
+    shared_text: &[(Range<u32>, u32)],
+) -> Vec<[String; 2]> {
+    let pairs = shared_text.iter().flat_map(|(range, other_start)| {
+        list_line_parts(first, range.clone()).map(move |(line, part)| {
+            let other_line = second.find_line(other_start + (part.start - range.start));
+            [first.get_line(line), second.get_line(other_line)]
+        })
+    });
+    let pairs = pairs.filter(|[first, second]| first != second);
+    pairs.map(|pair| pair.map(String::from)).collect()
+}
+
 impl<S: Source> Document<S> {
     /// Lists the conflicts of `file` at `version`. It moves the tree.
     fn list_file_conflicts(&mut self, version: &[DeltaId], file: FileId) -> Result<Vec<Conflict>> {
@@ -98,7 +128,8 @@ impl<S: Source> Document<S> {
     }
 
     /// Returns the doubts about `files` in a merge of `sides`, whose common ancestors are `base`.
-    /// `shown_files` are those that the sides show. It moves the tree.
+    /// `shown_files` are those that the sides show. The files that merges have replaced by each other have one
+    /// history. It moves the tree.
     pub(in crate::query) fn find_doubts(
         &mut self,
         files: &[FileId],
@@ -106,7 +137,10 @@ impl<S: Source> Document<S> {
         base: &[DeltaId],
         sides: [&[DeltaId]; 2],
     ) -> Result<Doubts> {
-        let mut doubts = Doubts::default();
+        let (mut doubts, clock) = (Doubts::default(), self.get_clock(&sides.concat())?);
+        let related_files =
+            (files.iter()).flat_map(|&file| self.index.list_related_files(file, clock));
+        let files = &Vec::from_iter(BTreeSet::from_iter(related_files));
         if base.len() > 1 {
             doubts.has_union_base = true;
             self.add_union_doubts(&mut doubts, files, base)?;
@@ -165,17 +199,37 @@ impl<S: Source> Document<S> {
             let copies = index.spans.iter().flat_map(|span| other.list_copies(span));
             doubts.lines.copied[side] =
                 get_texts(list_matching_lines(&lines, copies, true)).collect();
-            let shared_text = index.list_shared_text(other).into_iter();
-            doubts.lines.shared[side] =
-                get_texts(list_matching_lines(&lines, shared_text, true)).collect();
+            let shared_text = index.list_shared_text(other);
+            doubts.lines.shared[side] = get_texts(list_matching_lines(
+                &lines,
+                shared_text.iter().cloned(),
+                true,
+            ))
+            .collect();
+            let other_lines = Lines::new(&indexes[1 - side].0);
+            if side == 0 {
+                doubts.lines.variants = list_variants([&lines, &other_lines], &shared_text);
+            }
             let deleted_texts = FxHashSet::from_iter(other.deleted_text.lines());
+            let is_deleted = |text: &str| text.lines().any(|line| deleted_texts.contains(line));
             let equal_lines = split_lines(text)
                 .into_iter()
-                .filter(|line| line.lines().any(|line| deleted_texts.contains(line)));
-            doubts
-                .lines
-                .equal_to_deleted
-                .extend(equal_lines.map(String::from));
+                .filter(|line| is_deleted(line));
+            (doubts.lines.equal_to_deleted).extend(equal_lines.map(String::from));
+            // A merge has brought back the old text of a line, which a user may have edited too.
+            for span in index.spans.iter().filter(|span| span.merge_edit.is_some()) {
+                let parts = list_line_parts(&lines, span.get_range());
+                let parts = parts.filter(|(_, part)| is_deleted(lines.get_text(part.clone())));
+                (doubts.lines.equal_to_deleted)
+                    .extend(parts.map(|(line, _)| lines.get_line(line).into()));
+            }
+            if target != source && other.has_removals() {
+                let unseen_lines = (0..lines.get_count()).filter(|line| {
+                    !is_deleted(lines.get_line(*line))
+                        && doubts.lines.deleted[side].binary_search(line).is_err()
+                });
+                doubts.lines.undeleted[side] = get_texts(unseen_lines.collect()).collect();
+            }
         }
         Ok(doubts)
     }

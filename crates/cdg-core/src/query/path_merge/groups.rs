@@ -113,8 +113,9 @@ fn follow_replacements(groups: &mut [FileGroup], index: &Index, clock: Clock) {
 }
 
 /// Adds the files that neither side shows to the group of the file that both show at their path. What git
-/// wrote to them may have been copied to that file, and one of them may be its base.
-fn join_hidden_files(groups: &mut Vec<FileGroup>) {
+/// wrote to them may have been copied to that file, and one of them may be its base. A second file of the base stays apart,
+/// unless a merge in `clock` has replaced it.
+fn join_hidden_files(groups: &mut Vec<FileGroup>, index: &Index, clock: Clock) {
     let shown_groups = groups.iter().filter(|group| group.has_both_sides());
     let mut has_bases = FxHashMap::from_iter(
         shown_groups.map(|group| (group.path.clone(), group.states[2].is_some())),
@@ -123,7 +124,9 @@ fn join_hidden_files(groups: &mut Vec<FileGroup>) {
     let is_hidden = |group: &mut FileGroup| {
         group.states[..2].iter().all(Option::is_none)
             && has_bases.get_mut(&group.path).is_some_and(|has_base| {
-                group.states[2].is_none() || !std::mem::replace(has_base, true)
+                group.states[2].is_none()
+                    || !std::mem::replace(has_base, true)
+                    || index.list_related_files(group.files[0], clock).len() > 1
             })
     };
     for group in groups.extract_if(.., is_hidden) {
@@ -179,7 +182,7 @@ impl<S: Source> Document<S> {
         }
         separate_renamed_files(&mut single_groups);
         follow_replacements(&mut single_groups, &self.index, clock);
-        join_hidden_files(&mut single_groups);
+        join_hidden_files(&mut single_groups, &self.index, clock);
         for group in single_groups {
             match group.has_both_sides() {
                 true => groups.push(group),

@@ -45,17 +45,6 @@ pub(super) struct PathMerge {
     doubts: Doubts,
 }
 
-/// Returns whether only one of `sides` has a merge that edited `file`.
-pub(super) fn has_unshared_merge_splices(
-    index: &Index,
-    file: &FileRecord,
-    sides: MergeSides,
-) -> bool {
-    let graph = &index.graph;
-    (index.list_editing_merges(file))
-        .any(|id| graph.includes(sides.target, id) != graph.includes(sides.source, id))
-}
-
 /// Returns whether a write of `register` that only one of `sides` has repeats its value in their common
 /// ancestors. It is no change, but the union would let it compete with a write or a removal of the other.
 fn repeats_shared_value<T: PartialEq>(
@@ -137,6 +126,7 @@ impl<S: Source> Document<S> {
         let squashed_files =
             squashed_record.map(|record| self.list_squashed_files(record, git_bases));
         let squashed_files = squashed_files.transpose()?;
+        let merge_edited_files = self.list_merge_edited_files([target, source], sides)?;
         let index = &self.index;
         let git_records = index.git_records.iter().map(|(id, _)| *id);
         let has_new_git_change = git_records
@@ -149,13 +139,13 @@ impl<S: Source> Document<S> {
             .intersection(&source_files)
             .map(|&file| &index.files[file]);
         let rewritten_records = common_records.filter(|record| {
-            has_unshared_merge_splices(index, record, sides)
-                || has_competing_modes(index, record, sides)
+            has_competing_modes(index, record, sides)
                 || repeats_shared_value(index, &record.path, sides, shared_clock)
                 || repeats_shared_value(index, &record.mode, sides, shared_clock)
                 || repeats_shared_value(index, &record.blob, sides, shared_clock)
         });
         let mut rewritten_files = FxHashSet::from_iter(rewritten_records.map(|record| record.id));
+        rewritten_files.extend(merge_edited_files);
         rewritten_files.extend(squashed_files.into_iter().flatten());
         let has_dropped_commit =
             (git_bases.keys()).any(|&id| index.graph.includes(sides.target, id));
@@ -264,6 +254,21 @@ impl<S: Source> Document<S> {
                 {
                     doubts.add_base_doubts([common_text, base_text]);
                 }
+                // Without a base, nothing can leave out what git has changed to start the source's branch.
+                doubts.is_file_doubtful |= base.is_none()
+                    && writes.1.iter().any(
+                        |GitWrite {
+                             old,
+                             new,
+                             defines_start,
+                             ..
+                         }| {
+                            *defines_start
+                                && old.is_some()
+                                && new.is_some()
+                                && file_version::contains_changes([old, new, &sides.1])
+                        },
+                    );
                 Ok(PathMerge {
                     has_git_writes: !(writes.0.is_empty() && writes.1.is_empty()),
                     doubts,

@@ -41,7 +41,7 @@ impl<S: Source> BaseFinder<'_, S> {
         [target_writes, source_writes]: [&[GitWrite]; 2],
     ) -> Option<FileVersion> {
         let precedes_record = |write: &GitWrite| {
-            let delta = self.source_changes[write.change_index].delta;
+            let delta = write.delta;
             self.document.index.graph.is_ancestor(delta, record)
         };
         if !source_writes.iter().all(precedes_record) {
@@ -57,7 +57,7 @@ impl<S: Source> BaseFinder<'_, S> {
             content: Content::from_git(bytes, sides.into_iter().flatten()),
         });
         let is_decisive = |write: &GitWrite| {
-            (self.git_bases).contains_key(&self.target_changes[write.change_index].delta)
+            (self.git_bases).contains_key(&write.delta)
                 || [&write.old, &write.new]
                     .into_iter()
                     .any(|version| contains_changes([base, &squashed, version]))

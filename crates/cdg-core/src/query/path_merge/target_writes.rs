@@ -26,7 +26,7 @@ impl<S: Source> BaseFinder<'_, S> {
 
     /// Returns whether `write` is on another branch, and the target's merge of that branch undid it.
     fn is_left_out(&mut self, group: &FileGroup, write: &GitWrite) -> Result<bool> {
-        let delta = self.target_changes[write.change_index].delta;
+        let delta = write.delta;
         let Some(marker) = self.find_first_merge(self.target, delta)? else {
             return Ok(false);
         };
@@ -88,7 +88,7 @@ impl<S: Source> BaseFinder<'_, S> {
         edits: &mut Vec<(DeltaId, FileId)>,
         write: &GitWrite,
     ) -> Result<()> {
-        let delta = self.source_changes[write.change_index].delta;
+        let delta = write.delta;
         if !self.document.repeats_start_record(delta)? {
             return Ok(());
         }

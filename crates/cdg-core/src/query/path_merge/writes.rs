@@ -94,6 +94,14 @@ impl PathMerge {
             .then_some(lines)
     }
 
+    /// Returns whether `side` has a line of the base that the other side lacks.
+    fn deletes_line(&self, side: usize) -> bool {
+        let base = self.base.as_ref().and_then(|base| base.content.as_text());
+        let [base, other] = [base.unwrap_or_default(), self.get_text(1 - side)]
+            .map(|text| FxHashSet::from_iter(text.lines()));
+        (self.get_text(side).lines()).any(|line| base.contains(line) && !other.contains(line))
+    }
+
     fn has_three_texts(&self) -> bool {
         let mut versions = self.sides.iter().chain([&self.base]);
         versions.all(|version| {
@@ -171,7 +179,8 @@ impl<S: Source> WritePlanner<'_, S> {
         let mut has_removed_edits = [false; 2];
         for (file, side) in files.into_iter().filter(|_| target != source) {
             has_removed_edits[side] = self.has_user_removal(file, side)
-                && self.read_union_text(file)? != merge.get_text(side);
+                && (merge.deletes_line(side)
+                    || self.read_union_text(file)? != merge.get_text(side));
         }
         files.sort_by_key(|&(file, side)| {
             (
@@ -208,7 +217,16 @@ impl<S: Source> WritePlanner<'_, S> {
             writes.ensure_change();
         }
         let modes = Vec::from_iter(merge.sides.iter().flatten().map(|side| side.mode));
-        if mode_side.is_none() || (keeps_registers && modes[0] != modes[1]) {
+        // The other file is only left by an undecided removal, so it cannot overrule the removal of this one.
+        let other_clock = self.sides.get_clocks(files[1].1)[0];
+        let has_undecided_removal = kept != other
+            && self.has_user_removal(kept, files[0].1)
+            && (self.document).has_edit_remove_conflict(&self.get_union_state(other), other_clock);
+        if mode_side.is_none()
+            || has_undecided_removal
+            || (keeps_registers && modes[0] != modes[1])
+            || (kept == other && self.has_undecided_path(merge, kept))
+        {
             writes.add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
         }
         let is_text = merge
@@ -232,7 +250,8 @@ impl<S: Source> WritePlanner<'_, S> {
     }
 
     /// As [`PathMerge::select_side`], for a register. A base with several tips lacks what the merges of those
-    /// have written, so it cannot select a value that users have overwritten in all files of the group.
+    /// have written, so it cannot select a value that users have overwritten in all files of the group, unless
+    /// a user has since accepted that value by a resolution.
     fn select_register_side<T: PartialEq>(
         &self,
         merge: &PathMerge,
@@ -240,7 +259,13 @@ impl<S: Source> WritePlanner<'_, S> {
         get_register: impl Fn(&FileRecord) -> &Register<T>,
     ) -> Option<usize> {
         let (side, index) = (merge.select_side(&get_value)?, &self.document.index);
-        if !merge.doubts.has_union_base {
+        let clocks = self.sides.get_clocks(side);
+        let record = index.files.find_record(merge.group.get_file(side)?);
+        let mut resolutions = (record.into_iter())
+            .flat_map(|record| record.resolutions.list_writes(&index.graph, clocks[0]));
+        if !merge.doubts.has_union_base
+            || resolutions.any(|&(id, ())| !index.graph.includes(clocks[1], id))
+        {
             return Some(side);
         }
         let files = index.list_related_files(merge.group.get_file(side)?, self.clock);
@@ -264,6 +289,23 @@ impl<S: Source> WritePlanner<'_, S> {
         )
     }
 
+    /// Returns whether a merge has given `file` the path of one side, and no base can tell if that side has
+    /// overruled the other: the base is doubtful, or a merge of the other side has decided on the file too.
+    fn has_undecided_path(&self, merge: &PathMerge, file: FileId) -> bool {
+        let (index, write) = (&self.document.index, self.get_union_state(file).path_write);
+        let Some(record) = index.files.find_record(file) else {
+            return false;
+        };
+        let clocks =
+            (self.sides).get_clocks(usize::from(!index.graph.includes(self.sides.target, write)));
+        let mut replacements = index.list_replacements(file, clocks[1]).into_iter();
+        merge.group.get_path(0) != merge.group.get_path(1)
+            && write.actor < MIN_USER_ACTOR
+            && record.path.list_writes(&index.graph, self.clock).len() == 1
+            && (merge.doubts.is_file_doubtful
+                || replacements.any(|(id, _)| !index.graph.includes(clocks[0], id)))
+    }
+
     /// Merges a file that only `side` shows.
     fn add_single_file(
         &mut self,
@@ -280,9 +322,13 @@ impl<S: Source> WritePlanner<'_, S> {
             return Ok(None);
         }
         let mut writes = self.keep_file(merge, file, [Some(side); 3]);
-        let has_user_removal = self.has_user_removal(file, side);
         let other_clock = [self.sides.target, self.sides.source][side];
         let index = &self.document.index;
+        // A merge that removes a file without a replacement carries out another's removal.
+        let has_user_removal = self.list_unseen_removals(file, side).any(|id| {
+            index.is_user_removal(id)
+                || (id.actor < MIN_USER_ACTOR && index.find_replacement(id, self.clock).is_none())
+        });
         if merge.base.is_some()
             || is_undecided
             || index.has_related_removal(file, [self.clock, other_clock])
@@ -308,7 +354,8 @@ impl<S: Source> WritePlanner<'_, S> {
     }
 
     /// If an earlier merge has copied edits from one of `files` to the other, the union has them in
-    /// both, and git may have deleted lines of either. Such a file gets the text of its side.
+    /// both, and git may have deleted lines of either. Such a file gets the text of its side, unless
+    /// that would turn a user's removal into deletions of lines.
     fn keep_both_files(&mut self, merge: &PathMerge, files: [FileId; 2]) -> Result<Vec<FileCheck>> {
         let mut writes = files.map(|file| self.keep_file(merge, file, [None; 3]));
         let [target, source] = files.map(|file| self.get_union_state(file));
@@ -340,6 +387,7 @@ impl<S: Source> WritePlanner<'_, S> {
                 |id| index.graph.includes(self.clock, id) && !index.graph.includes(clock, id);
             if (merge.has_git_writes || records.any(|(id, _)| is_unshared(*id)))
                 && self.get_union_state(file).entry.blob.is_none()
+                && !self.has_user_removal(file, side)
             {
                 let check = self
                     .copy_text(merge, file, side)?
@@ -374,22 +422,23 @@ impl<S: Source> WritePlanner<'_, S> {
         Ok(is_overlay)
     }
 
+    /// Lists the removals of `file` that `side` has not seen.
+    fn list_unseen_removals(&self, file: FileId, side: usize) -> impl Iterator<Item = DeltaId> {
+        let (index, [clock, _]) = (&self.document.index, self.sides.get_clocks(side));
+        let record = index.files.find_record(file).into_iter();
+        let removals =
+            record.flat_map(|record| record.removals.list_past_writes(&index.graph, self.clock));
+        (removals.map(|&(id, ())| id)).filter(move |&id| !index.graph.includes(clock, id))
+    }
+
     /// Returns whether a user has removed `file`, and `side` has not seen that.
     fn has_user_removal(&self, file: FileId, side: usize) -> bool {
-        let (index, clock) = (
-            &self.document.index,
-            [self.sides.target, self.sides.source][side],
-        );
-        let record = index.files.find_record(file).into_iter();
-        let mut removals =
-            record.flat_map(|record| record.removals.list_past_writes(&index.graph, self.clock));
-        removals.any(|&(id, ())| !index.graph.includes(clock, id) && index.is_user_removal(id))
+        (self.list_unseen_removals(file, side)).any(|id| self.document.index.is_user_removal(id))
     }
 
     /// Returns whether `side` has kept `file` against a removal that the other side has.
     fn is_kept_deliberately(&self, file: FileId, side: usize) -> bool {
-        let mut clocks = [self.sides.target, self.sides.source];
-        clocks.rotate_left(side);
+        let clocks = self.sides.get_clocks(side);
         self.document.index.is_kept_deliberately(file, clocks)
     }
 
@@ -625,7 +674,7 @@ impl<S: Source> Document<S> {
                 operations,
                 replacement,
             } = &writes[index];
-            if !operations.is_empty()
+            if (!operations.is_empty() || replacement.is_some())
                 && let Some(kept) = replacement.or(state.as_ref().map(|_| *file))
                 && let Some(old_state) = self.tree.compute_state(*file, &self.index)
                 && let Some(conflict) = (self

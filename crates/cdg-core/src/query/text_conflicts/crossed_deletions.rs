@@ -1,84 +1,121 @@
 //! Finds a line that was inserted twice, concurrently or as a copy, and of which each side of a merge has deleted another
 //! copy. Each side has meant to keep one, but the union has none.
 
-use cdg_graph::{Clock, DeltaId};
-use cdg_text::Weave;
-use rustc_hash::FxHashMap;
+use std::ops::Range;
 
-use super::excerpts::compute_visible_range;
+use cdg_delta::split_at_scalar;
+use cdg_graph::{Clock, DeltaId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::excerpts::{MergedText, compute_visible_range};
+use super::windows::MAX_DISTANCE;
 use crate::Result;
 use crate::index::Index;
-use crate::query::lines::Lines;
-use crate::query::merge_sides::{MergeSides, are_concurrent};
+use crate::query::join_ranges;
+use crate::query::merge_sides::are_concurrent;
 
-/// Lists the offsets of such copies in `lines`, a part of the text at `clock`, the union of `sides`.
-pub(super) fn find_crossed_deletions(
-    weave: &mut Weave,
-    index: &Index,
-    clock: Clock,
-    sides: MergeSides,
-    lines: &Lines<'_>,
-) -> Result<Vec<u32>> {
-    // For each side, the offset, the insertion and the content of the text that only the other has deleted.
-    let graph = &index.graph;
-    let mut deleted = [Vec::new(), Vec::new()];
-    let range = lines.get_range(&(0..lines.get_count()));
-    weave.visit_range_fragments(graph, clock, range, |fragment| {
-        let Some(insertion) = (fragment.span.origin).filter(|_| !fragment.deleters.is_empty())
-        else {
-            return;
+/// For each line, the offset and the insertion of each deleted copy.
+type DeletedLines = FxHashMap<String, Vec<(u32, DeltaId)>>;
+
+/// Returns the common parts of two sorted lists of ranges. Ranges that only touch have an empty one.
+fn intersect_ranges(first: &[Range<u32>], second: &[Range<u32>]) -> Vec<Range<u32>> {
+    let parts = first.iter().flat_map(|range| {
+        let later = second[second.partition_point(|other| other.end < range.start)..].iter();
+        (later.take_while(|other| other.start <= range.end))
+            .map(|other| range.start.max(other.start)..range.end.min(other.end))
+    });
+    parts.collect()
+}
+
+impl MergedText<'_> {
+    /// Lists the lines in `ranges` that `side` shows, and the other side has deleted with a line break.
+    fn list_deleted_lines(&mut self, side: Clock, ranges: &[Range<u32>]) -> Result<DeletedLines> {
+        let (graph, mut parts) = (self.graph, Vec::new());
+        for range in ranges {
+            self.visit_fragments(range.clone(), |fragment| {
+                if let Some(insertion) =
+                    (fragment.span.origin).filter(|_| !fragment.deleters.is_empty())
+                {
+                    let get_count = |actor| graph.get_included_count(side, actor);
+                    let Range { start, end } = compute_visible_range(&fragment, get_count);
+                    let content = fragment.content_start + start..fragment.content_start + end;
+                    parts.extend((start < end).then_some((fragment.offset, insertion, content)));
+                }
+            })?;
+        }
+        let content = (self.weave).read_content(parts.iter().map(|(.., range)| range.clone()))?;
+        let (mut remaining_text, mut lines) = (&content[..], DeletedLines::default());
+        let split_text = |text: &mut &'_ str, parts: &[(u32, DeltaId, Range<u32>)]| {
+            let length = parts.iter().map(|(.., range)| range.len()).sum();
+            let (first, rest) = split_at_scalar(text, length).expect("the content has every part");
+            *text = rest;
+            first.to_owned()
         };
-        for (side, clock) in [sides.target, sides.source].into_iter().enumerate() {
-            let get_count = |actor| graph.get_included_count(clock, actor);
-            let (visible, start) = (
-                compute_visible_range(&fragment, get_count),
-                fragment.content_start,
-            );
-            if !visible.is_empty() {
-                let content = start + visible.start..start + visible.end;
-                deleted[side].push((fragment.offset, insertion, content));
+        for gap in parts.chunk_by(|left, right| left.0 == right.0) {
+            let gap_text = split_text(&mut remaining_text, gap);
+            if !gap_text.contains('\n') {
+                continue;
+            }
+            let mut remaining_text = &gap_text[..];
+            for group in gap.chunk_by(|left, right| left.1.actor == right.1.actor) {
+                let text = split_text(&mut remaining_text, group);
+                for line in text.lines().filter(|line| !line.trim().is_empty()) {
+                    (lines.entry(line.into()).or_default()).push((group[0].0, group[0].1));
+                }
             }
         }
-    })?;
-    // A copy stands for its original too.
-    let find_original = |id| {
-        let origin = index.get_attribution(id)?.origin.as_ref()?;
-        origin.thread.is_none().then_some(origin.character.delta)
-    };
-    let are_twins = |pair: [DeltaId; 2]| {
-        let roots = pair.map(|id| find_original(id).unwrap_or(id));
-        (pair[0] != pair[1] && roots[0] == roots[1])
-            || are_concurrent(graph, pair)
-            || are_concurrent(graph, roots)
-    };
-    let mut insertions = Vec::from_iter(deleted.iter().flatten().map(|&(_, id, _)| id));
-    insertions.sort_by_cached_key(|&id| graph.get_depth(id));
-    let is_sequential = (insertions.windows(2)).all(|pair| graph.is_ancestor(pair[0], pair[1]))
-        && insertions.iter().all(|&id| find_original(id).is_none());
-    if is_sequential || deleted.iter().any(Vec::is_empty) {
-        return Ok(Vec::new());
+        Ok(lines)
     }
-    let mut copies = FxHashMap::<String, [Vec<(u32, DeltaId)>; 2]>::default();
-    for (side, ranges) in deleted.iter().enumerate() {
-        for text in
-            ranges.chunk_by(|left, right| (left.0, left.1.actor) == (right.0, right.1.actor))
-        {
-            let content = weave.read_content(text.iter().map(|(.., range)| range.clone()))?;
-            let (offset, insertion, _) = text[0];
-            for line in content.lines().filter(|line| !line.trim().is_empty()) {
-                copies.entry(line.into()).or_default()[side].push((offset, insertion));
-            }
+
+    /// Lists the sorted offsets of such copies. `changes` are those of the first of `sides`, and a second copy is
+    /// at most [`MAX_DISTANCE`] from one of them. With `is_balanced`, the second side has not many more edits.
+    pub(super) fn find_crossed_deletions(
+        &mut self,
+        index: &Index,
+        [first_side, second_side]: [Clock; 2],
+        changes: &[Range<u32>],
+        is_balanced: bool,
+    ) -> Result<Vec<u32>> {
+        let first_lines = self.list_deleted_lines(second_side, changes)?;
+        if first_lines.is_empty() {
+            return Ok(Vec::new());
         }
-    }
-    let mut offsets = Vec::new();
-    for (line, [first, second]) in copies {
-        let mut pairs =
-            (first.iter()).flat_map(|left| second.iter().map(move |right| [left, right]));
-        if let Some(pair) = pairs.find(|pair| are_twins(pair.map(|&(_, id)| id)))
-            && !lines.text.lines().any(|other| other == line)
-        {
-            offsets.extend(pair.map(|&(offset, _)| offset));
+        let mut ranges = Vec::from_iter(changes.iter().map(|change| {
+            change.start.saturating_sub(MAX_DISTANCE)..self.length.min(change.end + MAX_DISTANCE)
+        }));
+        join_ranges(&mut ranges);
+        let edited_ranges = match is_balanced {
+            true => intersect_ranges(&ranges, &self.list_edited_ranges(first_side)?),
+            false => ranges.clone(),
+        };
+        // A copy stands for its original too.
+        let find_original = |id| {
+            let origin = index.get_attribution(id)?.origin.as_ref()?;
+            origin.thread.is_none().then_some(origin.character.delta)
+        };
+        let are_twins = |pair: [DeltaId; 2]| {
+            let roots = pair.map(|id| find_original(id).unwrap_or(id));
+            (pair[0] != pair[1] && roots[0] == roots[1])
+                || are_concurrent(&index.graph, pair)
+                || are_concurrent(&index.graph, roots)
+        };
+        let mut crossings = Vec::new();
+        for (line, second) in self.list_deleted_lines(first_side, &edited_ranges)? {
+            let mut pairs = (first_lines.get(&line).into_iter().flatten())
+                .flat_map(|left| second.iter().map(move |right| [*left, *right]));
+            let pair = pairs.find(|pair| are_twins(pair.map(|(_, id)| id)));
+            crossings.extend(pair.map(|pair| (line, pair.map(|(offset, _)| offset))));
         }
+        if crossings.is_empty() {
+            return Ok(Vec::new());
+        }
+        let texts =
+            (ranges.into_iter()).map(|range| self.weave.read_range(self.graph, self.clock, range));
+        let texts = texts.collect::<std::result::Result<Vec<_>, _>>()?;
+        let shown_lines = FxHashSet::from_iter(texts.iter().flat_map(|text| text.lines()));
+        crossings.retain(|(line, _)| !shown_lines.contains(line.as_str()));
+        let mut offsets = Vec::from_iter(crossings.into_iter().flat_map(|(_, offsets)| offsets));
+        offsets.sort_unstable();
+        Ok(offsets)
     }
-    Ok(offsets)
 }

@@ -6,7 +6,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
-use cdg_text::{CancelledDeletion, Span, Weave};
+use cdg_text::{Ancestor, CancelledDeletion, Span, Weave};
 use rustc_hash::FxHashMap;
 
 use super::excerpts::has_effective_deletion;
@@ -42,6 +42,18 @@ impl EditSpan {
         )
     }
 
+    /// Lists the position and the edit of each character.
+    pub fn list_characters(&self) -> impl Iterator<Item = (u32, DeltaId)> {
+        (self.positions.clone().zip(0..)).map(|(position, index)| (position, self.get_id(index)))
+    }
+
+    /// Returns whether one of `actors` has made these edits, or inserted the text that they delete.
+    pub fn has_actor(&self, actors: &[ActorId]) -> bool {
+        let insertion = self.deleted.and_then(|deleted| deleted.origin);
+        actors.contains(&self.first_id.actor)
+            || insertion.is_some_and(|id| actors.contains(&id.actor))
+    }
+
     pub fn is_deletion(&self) -> bool {
         self.deleted.is_some()
     }
@@ -66,6 +78,8 @@ pub(super) struct Effect {
     /// version's own text, and its insertions that were deleted as duplicates.
     pub hidden_ids: Vec<DeltaId>,
     pub has_insertions: bool,
+    /// Whether it deletes text that the other version never had.
+    pub has_hidden_deletions: bool,
     /// Whether an edit is known to have several characters.
     pub has_long_edit: bool,
     /// The positions of the deleted characters, as sorted, maximal ranges.
@@ -129,10 +143,11 @@ impl Effect {
                             .advance_by(index * u32::from(deleted.is_typed)),
                     )
                 });
-                if !graph.includes(clock, id)
-                    || graph.includes(other_clock, id)
-                    || insertion.is_some_and(|insertion| !graph.includes(other_clock, insertion))
-                {
+                if !graph.includes(clock, id) || graph.includes(other_clock, id) {
+                    continue;
+                }
+                if insertion.is_some_and(|insertion| !graph.includes(other_clock, insertion)) {
+                    effect.has_hidden_deletions = true;
                     continue;
                 }
                 effect.ids.push(id);
@@ -201,11 +216,11 @@ pub(super) struct EditMap {
 }
 
 impl EditMap {
-    /// `lines` is a part of the text of `weave` at `clock`.
+    /// `lines` is a part of the text of `weave` at `clock`. It may omit the text that `base` has deleted.
     pub fn build(
         weave: &mut Weave,
         graph: &Graph,
-        clock: Clock,
+        (clock, base): (Clock, &Ancestor),
         lines: &Lines<'_>,
     ) -> Result<Self> {
         let (mut spans, mut position, mut line) = (Vec::new(), 0, 0);
@@ -216,7 +231,7 @@ impl EditMap {
             line
         };
         let range = lines.get_range(&(0..lines.get_count()));
-        weave.visit_range_fragments(graph, clock, range, |fragment| {
+        weave.visit_recent_fragments(graph, (clock, base), range, |fragment| {
             let (offset, span) = (fragment.offset, fragment.span);
             for deleter in fragment.deleters {
                 let line = advance_to(offset);
@@ -335,6 +350,11 @@ impl EditMap {
                     && !deletions.iter().any(|other| precedes(other.get_id(index)))
             })
         })
+    }
+
+    /// Lists the deletions at the start of `line`.
+    pub fn list_gap_edits(&self, line: usize) -> &[EditSpan] {
+        self.list_slots(2 * line..=2 * line)
     }
 
     pub fn list_line_edits(&self, line: usize) -> &[EditSpan] {

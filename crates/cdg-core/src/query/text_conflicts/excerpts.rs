@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use cdg_delta::split_at_scalar;
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
-use cdg_text::{CancelledDeletion, Deleter, Fragment, Span, Weave};
+use cdg_text::{Ancestor, CancelledDeletion, Deleter, Fragment, Span, Weave};
 
 use crate::Result;
+use crate::query::join_ranges;
 use crate::query::lines::Lines;
 
 /// A range of one version, and the text that another has instead.
@@ -84,79 +85,126 @@ pub(super) fn count_inserted_characters(
     }
 }
 
-/// Reads `ranges` of the version `clock`. The first of `ancestors` must precede all others.
-pub(super) fn read_excerpts(
-    weave: &mut Weave,
-    graph: &Graph,
-    clock: Clock,
-    ranges: &[Range<u32>],
-    ancestors: &[Clock],
-) -> Result<Vec<Excerpt>> {
-    // Each content range, its excerpt, and for deleted text the ancestor and the replacement.
-    let (mut excerpts, mut parts) = (Vec::new(), Vec::new());
-    for range in ranges {
-        let mut replacements = Vec::from_iter(ancestors.iter().map(|_| Vec::<Replacement>::new()));
-        weave.visit_range_fragments(graph, clock, range.clone(), |fragment| {
-            let (offset, content_start) = (fragment.offset, fragment.content_start);
-            let length = fragment.span.length * u32::from(fragment.deleters.is_empty());
-            if length > 0 {
-                parts.push((content_start..content_start + length, excerpts.len(), None));
-            }
-            for (index, (&ancestor, list)) in ancestors.iter().zip(&mut replacements).enumerate() {
-                let get_count = |actor| graph.get_included_count(ancestor, actor);
-                let visible = compute_visible_range(&fragment, get_count);
-                if visible == (0..length) {
-                    let insertion = Fragment {
-                        deleters: &[],
-                        ..fragment
-                    };
-                    // What the first ancestor inserted, and shows as `clock` does, is so in all.
-                    if index == 0
-                        && fragment.cancelled_deletions.is_empty()
-                        && (length > 0
-                            || compute_visible_range(&insertion, get_count).end
-                                == fragment.span.length)
-                    {
-                        break;
+/// The text of one file in the union of a merge's sides. Reads skip what the base has already deleted.
+pub(super) struct MergedText<'a> {
+    pub weave: &'a mut Weave,
+    pub graph: &'a Graph,
+    pub clock: Clock,
+    pub length: u32,
+    pub base: Ancestor,
+}
+
+impl<'a> MergedText<'a> {
+    /// `base` is the intersection of the sides, and `clock` their union.
+    pub fn new(weave: &'a mut Weave, graph: &'a Graph, clock: Clock, base: Clock) -> Result<Self> {
+        Ok(Self {
+            length: weave.get_length(graph, clock)?,
+            base: weave.find_ancestor(graph, clock, base)?,
+            weave,
+            graph,
+            clock,
+        })
+    }
+
+    pub fn visit_fragments(
+        &mut self,
+        range: Range<u32>,
+        visit: impl FnMut(Fragment<'_>),
+    ) -> Result<()> {
+        Ok((self.weave).visit_recent_fragments(
+            self.graph,
+            (self.clock, &self.base),
+            range,
+            visit,
+        )?)
+    }
+
+    /// Lists sorted, disjoint ranges that have all edits which `ancestor` lacks.
+    pub fn list_edited_ranges(&mut self, ancestor: Clock) -> Result<Vec<Range<u32>>> {
+        let mut ranges = (self.weave).list_edited_ranges(self.graph, self.clock, ancestor)?;
+        join_ranges(&mut ranges);
+        Ok(ranges)
+    }
+
+    /// Reads `ranges`. The first of `ancestors` must be the base, which precedes all others.
+    pub fn read_excerpts(
+        &mut self,
+        ranges: &[Range<u32>],
+        ancestors: &[Clock],
+    ) -> Result<Vec<Excerpt>> {
+        // Each content range, its excerpt, and for deleted text the ancestor and the replacement.
+        let (graph, mut excerpts, mut parts) = (self.graph, Vec::new(), Vec::new());
+        for range in ranges {
+            let mut replacements =
+                Vec::from_iter(ancestors.iter().map(|_| Vec::<Replacement>::new()));
+            self.visit_fragments(range.clone(), |fragment| {
+                let (offset, content_start) = (fragment.offset, fragment.content_start);
+                let length = fragment.span.length * u32::from(fragment.deleters.is_empty());
+                if length > 0 {
+                    parts.push((content_start..content_start + length, excerpts.len(), None));
+                }
+                for (index, (&ancestor, list)) in
+                    ancestors.iter().zip(&mut replacements).enumerate()
+                {
+                    let get_count = |actor| graph.get_included_count(ancestor, actor);
+                    let visible = compute_visible_range(&fragment, get_count);
+                    if visible == (0..length) {
+                        let insertion = Fragment {
+                            deleters: &[],
+                            ..fragment
+                        };
+                        // What the first ancestor inserted, and shows as `clock` does, is so in all.
+                        if index == 0
+                            && fragment.cancelled_deletions.is_empty()
+                            && (length > 0
+                                || compute_visible_range(&insertion, get_count).end
+                                    == fragment.span.length)
+                        {
+                            break;
+                        }
+                        continue;
                     }
-                    continue;
+                    let start = offset + visible.end.min(length);
+                    match list.last_mut() {
+                        Some(last) if last.range.end == start => last.range.end = offset + length,
+                        _ => list.push(Replacement {
+                            range: start..offset + length,
+                            text: String::new(),
+                        }),
+                    }
+                    if length == 0 {
+                        let content = content_start + visible.start..content_start + visible.end;
+                        parts.push((content, excerpts.len(), Some((index, list.len() - 1))));
+                    }
                 }
-                let start = offset + visible.end.min(length);
-                match list.last_mut() {
-                    Some(last) if last.range.end == start => last.range.end = offset + length,
-                    _ => list.push(Replacement {
-                        range: start..offset + length,
-                        text: String::new(),
-                    }),
-                }
-                if length == 0 {
-                    let content = content_start + visible.start..content_start + visible.end;
-                    parts.push((content, excerpts.len(), Some((index, list.len() - 1))));
-                }
-            }
-        })?;
-        excerpts.push(Excerpt {
-            range: range.clone(),
-            text: String::with_capacity(range.len()),
-            replacements,
-        });
-    }
-    let content = weave.read_content(parts.iter().map(|(range, ..)| range.clone()))?;
-    let mut remaining_text = &content[..];
-    for group in parts.chunk_by(|left, right| (left.1, left.2) == (right.1, right.2)) {
-        let (text, length) = (
-            remaining_text,
-            group.iter().map(|(range, ..)| range.len()).sum(),
-        );
-        let (part, rest) = split_at_scalar(text, length).expect("the content has every part");
-        let excerpt = &mut excerpts[group[0].1];
-        match group[0].2 {
-            Some((ancestor, index)) => excerpt.replacements[ancestor][index].text.push_str(part),
-            None => excerpt.text.push_str(part),
+            })?;
+            excerpts.push(Excerpt {
+                range: range.clone(),
+                text: String::with_capacity(range.len()),
+                replacements,
+            });
         }
-        remaining_text = rest;
+        let content = self
+            .weave
+            .read_content(parts.iter().map(|(range, ..)| range.clone()))?;
+        let mut remaining_text = &content[..];
+        for group in parts.chunk_by(|left, right| (left.1, left.2) == (right.1, right.2)) {
+            let (text, length) = (
+                remaining_text,
+                group.iter().map(|(range, ..)| range.len()).sum(),
+            );
+            let (part, rest) = split_at_scalar(text, length).expect("the content has every part");
+            let excerpt = &mut excerpts[group[0].1];
+            match group[0].2 {
+                Some((ancestor, index)) => {
+                    excerpt.replacements[ancestor][index].text.push_str(part)
+                }
+                None => excerpt.text.push_str(part),
+            }
+            remaining_text = rest;
+        }
+        Ok(excerpts)
     }
-    Ok(excerpts)
 }
 
 /// Returns those of `replacements` that touch `range`.

@@ -21,6 +21,11 @@ pub(in crate::query) struct LineEvidence {
     pub shared: [Vec<String>; 2],
     /// The lines of a side that equal one which a user has deleted in the other.
     pub equal_to_deleted: FxHashSet<String>,
+    /// If a user of the other side has removed the file, the lines of each side that no user there has deleted or
+    /// had in that file.
+    pub undeleted: [Vec<String>; 2],
+    /// The pairs of different lines of the target and the source that have common characters.
+    pub variants: Vec<[String; 2]>,
     /// The lines of each side that a merge has copied in the other. Both have thus had them.
     pub copied: [Vec<String>; 2],
     /// The lines of the conflicts that each side still lists. Replacing their characters would end those.
@@ -86,10 +91,19 @@ impl<'a> LineBounds<'a> {
         // One side has inserted and deleted such a line. It may be the line that the other side shows.
         let unmatched_lines = (evidence.equal_to_deleted.iter())
             .filter(|line| matches!(counts.get(line.as_str()), Some([0, 0, _] | [0, _, 0])));
+        let get_counts = |line: &String| counts.get(line.as_str()).copied().unwrap_or_default();
+        // The base makes such a line a deletion, which no user has made.
+        let undeleted_lines = (0..2).flat_map(|side| {
+            (evidence.undeleted[side].iter())
+                .filter(move |line| get_counts(line)[0] > 0 && get_counts(line)[2 - side] == 0)
+        });
+        // The base makes such lines two insertions, although they are two edits of one line.
+        let edited_lines = (evidence.variants.iter())
+            .filter(|pair| matches!(pair.each_ref().map(get_counts), [[0, _, 0], [0, 0, _]]));
+        let doubtful_lines = (evidence.doubtful.iter().chain(unmatched_lines))
+            .chain(undeleted_lines.chain(edited_lines.flatten()));
         Self {
-            doubtful_lines: (evidence.doubtful.iter().chain(unmatched_lines))
-                .map(String::as_str)
-                .collect(),
+            doubtful_lines: doubtful_lines.map(String::as_str).collect(),
             counts,
             required_lines: FxHashSet::default(),
             shared_counts: evidence.shared.each_ref().map(count_evidence),
@@ -134,7 +148,7 @@ impl<'a> LineBounds<'a> {
             .shared_counts
             .iter()
             .map(|counts| counts.get(line).copied());
-        let shared_count = shared_counts.min().flatten().filter(|_| deleted_count > 0);
+        let shared_count = shared_counts.min().flatten();
         let undeleted_count = (first + second)
             .saturating_sub(deleted_count + shared_count.unwrap_or(0))
             .max(min);

@@ -2,6 +2,7 @@
 //!
 //! That is a conflict. No side of a later merge shows the text, so that merge revives one copy.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use cdg_delta::{CharacterId, FileId};
@@ -11,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::later_edits::list_edits;
 use crate::Result;
-use crate::index::Index;
+use crate::index::{FileRecord, Index};
 use crate::query::characters::visit_indexed_fragments;
 use crate::query::copies::list_crossed_deletions;
 use crate::query::join_ranges;
@@ -20,6 +21,8 @@ use crate::query::merge_sides::{are_concurrent, has_common_descendant};
 /// A character that only merges have deleted.
 struct DeletedCopy {
     position: u32,
+    /// The number of visible characters before it.
+    offset: u32,
     content_index: u32,
     deletions: Vec<DeltaId>,
 }
@@ -46,10 +49,68 @@ fn list_roots(
 }
 
 /// Returns whether a merge in `clock` has edited `file`.
-pub(super) fn has_editing_merge(index: &Index, file: FileId, clock: Clock) -> bool {
-    let mut merges = (index.files.find_record(file).into_iter())
-        .flat_map(|record| index.list_editing_merges(record));
-    merges.any(|id| index.graph.includes(clock, id))
+fn has_editing_merge(index: &Index, file: &FileRecord, clock: Clock) -> bool {
+    (file.merge_writes.list_editing_records().iter()).any(|&id| index.graph.includes(clock, id))
+}
+
+/// Lists, for each character that only git and merges have deleted in all its copies, those that only merges
+/// have deleted, if they are `is_selected`.
+fn list_lost_characters(
+    index: &Index,
+    (record, weave): (&FileRecord, &mut Weave),
+    clock: Clock,
+    is_selected: impl Fn(&[DeletedCopy]) -> bool,
+) -> Result<Vec<Vec<DeletedCopy>>> {
+    let (graph, mut position) = (&index.graph, 0);
+    let (mut copies, mut merge_writes) = (FxHashMap::<_, Vec<_>>::default(), FxHashMap::default());
+    visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
+        let is_by_merge = |id| {
+            *(merge_writes.entry(id)).or_insert_with(|| record.is_merge_write(graph, clock, id))
+        };
+        if !fragment.deleters.is_empty() && list_edits(&fragment, 0).1.all(is_by_merge) {
+            for (distance, root) in list_roots(index, &fragment, first_index) {
+                copies.entry(root).or_default().push(DeletedCopy {
+                    position: position + distance,
+                    offset: fragment.offset,
+                    content_index: fragment.content_start + distance,
+                    deletions: list_edits(&fragment, distance).1.collect(),
+                });
+            }
+        }
+        position += fragment.span.length;
+    })?;
+    copies.retain(|_, copies| is_selected(copies));
+    if !copies.is_empty() {
+        visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
+            let is_by_user = |id| !index.is_rewrite(record.id, clock, id);
+            if fragment.deleters.is_empty() || list_edits(&fragment, 0).1.any(is_by_user) {
+                for (_, root) in list_roots(index, &fragment, first_index) {
+                    copies.remove(&root);
+                }
+            }
+        })?;
+    }
+    Ok(copies.into_values().collect())
+}
+
+/// Pairs each deletion of the first of `copies` with each deletion of another.
+fn list_deletion_pairs(copies: &[DeletedCopy]) -> impl Iterator<Item = [DeltaId; 2]> {
+    let others = copies[1..].iter().flat_map(|copy| &copy.deletions);
+    others.flat_map(|&other| copies[0].deletions.iter().map(move |&first| [first, other]))
+}
+
+/// Lists the offsets at which concurrent merges have deleted all copies of a text, with their deletions.
+pub(super) fn list_lost_copies(
+    index: &Index,
+    file: (&FileRecord, &mut Weave),
+    clock: Clock,
+) -> Result<BTreeSet<(u32, [DeltaId; 2])>> {
+    let characters = list_lost_characters(index, file, clock, |copies| copies.len() > 1)?;
+    let pairs = characters.iter().flat_map(|copies| {
+        let pairs = list_deletion_pairs(copies).filter(|&pair| are_concurrent(&index.graph, pair));
+        pairs.map(|pair| (copies[0].offset, pair))
+    });
+    Ok(pairs.collect())
 }
 
 /// Returns the sorted positions of the first copy of each such character of `file` at `clock`, and their text.
@@ -59,28 +120,10 @@ pub(super) fn find_lost_text(
     (file, weave): (FileId, &mut Weave),
     clock: Clock,
 ) -> Result<(Vec<Range<u32>>, String)> {
-    let (graph, mut position) = (&index.graph, 0);
-    let record = index.files.find_record(file);
-    let Some(record) = record.filter(|record| has_editing_merge(index, record.id, clock)) else {
+    let (graph, record) = (&index.graph, index.files.find_record(file));
+    let Some(record) = record.filter(|record| has_editing_merge(index, record, clock)) else {
         return Ok(Default::default());
     };
-    let (mut copies, mut merge_writes) = (FxHashMap::<_, Vec<_>>::default(), FxHashMap::default());
-    visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
-        let deletions = Vec::from_iter(list_edits(&fragment, 0).1);
-        let is_by_merge = |&id: &DeltaId| {
-            *(merge_writes.entry(id)).or_insert_with(|| record.is_merge_write(graph, clock, id))
-        };
-        if !deletions.is_empty() && deletions.iter().all(is_by_merge) {
-            for (distance, root) in list_roots(index, &fragment, first_index) {
-                copies.entry(root).or_default().push(DeletedCopy {
-                    position: position + distance,
-                    content_index: fragment.content_start + distance,
-                    deletions: deletions.clone(),
-                });
-            }
-        }
-        position += fragment.span.length;
-    })?;
     let resolutions = Vec::from_iter(
         record
             .resolutions
@@ -100,28 +143,14 @@ pub(super) fn find_lost_text(
             .filter_map(|crossing| crossing.lost_content),
     );
     join_ranges(&mut lost_content);
-    copies.retain(|_, copies| {
-        let (first, mut others) = (
-            &copies[0],
-            copies[1..].iter().flat_map(|copy| &copy.deletions),
-        );
-        let next_range = lost_content
-            .get(lost_content.partition_point(|range| range.end <= first.content_index));
-        next_range.is_some_and(|range| range.start <= first.content_index)
-            || others
-                .any(|&other| (first.deletions.iter()).any(|&deletion| is_open([deletion, other])))
-    });
-    if !copies.is_empty() {
-        visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
-            let is_by_user = |id| !index.is_rewrite(file, clock, id);
-            if fragment.deleters.is_empty() || list_edits(&fragment, 0).1.any(is_by_user) {
-                for (_, root) in list_roots(index, &fragment, first_index) {
-                    copies.remove(&root);
-                }
-            }
-        })?;
-    }
-    let mut first_copies = Vec::from_iter(copies.values().map(|copies| &copies[0]));
+    let characters = list_lost_characters(index, (record, weave), clock, |copies| {
+        let content_index = copies[0].content_index;
+        let next_range =
+            lost_content.get(lost_content.partition_point(|range| range.end <= content_index));
+        next_range.is_some_and(|range| range.start <= content_index)
+            || list_deletion_pairs(copies).any(is_open)
+    })?;
+    let mut first_copies = Vec::from_iter(characters.iter().map(|copies| &copies[0]));
     first_copies.sort_unstable_by_key(|copy| copy.position);
     let content = first_copies
         .iter()

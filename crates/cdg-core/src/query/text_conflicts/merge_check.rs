@@ -7,35 +7,31 @@ use std::ops::Range;
 
 use cdg_delta::{Certainty, FileId};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
-use cdg_text::Weave;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::character_map::CharacterMap;
-use super::crossed_deletions::find_crossed_deletions;
 use super::duplicates::{Insertions, find_duplicates, remove_duplicates};
 use super::edit_map::EditMap;
 use super::excerpts::{
-    Excerpt, Replacement, apply_replacements, compute_visible_range, read_excerpts,
+    Excerpt, MergedText, Replacement, apply_replacements, compute_visible_range,
     select_replacements,
 };
 use super::later_edits::list_revivals;
 use super::line_counts::LineEvidence;
-use super::lost_text::has_editing_merge;
 use super::merge_edits::MergeEdit;
 use super::mismatches::{Decision, MergeTexts, SharedLine, TextHistory};
 use super::overlap_finder::{Overlap, find_nearest_effects, list_merge_edits};
 use super::repairs::{Repair, list_repairs, list_restoring_repairs};
+use super::windows::Window;
 use crate::index::Index;
 use crate::query::join_ranges;
 use crate::query::lines::Lines;
-use crate::query::merge_sides::{MergeSides, intersect_clocks};
+use crate::query::merge_sides::{MergeSides, are_concurrent, intersect_clocks};
 use crate::tree::FileState;
 use crate::{Document, MAIN_BRANCH, Result, Source};
 
-/// The lines of the base on each side of a change that a line diff may align it with.
-const CONTEXT_LINE_COUNT: usize = 128;
-/// The characters that are read first on each side of a change.
-const INITIAL_MARGIN: u32 = 64 * CONTEXT_LINE_COUNT as u32;
+/// Up to this ratio of the sides' deltas, listing the larger side's edits costs less than reading around the smaller's.
+const MAX_BALANCED_RATIO: u64 = 32;
 
 pub(crate) struct FileCheck {
     pub state: FileState,
@@ -118,6 +114,15 @@ impl FileCheck {
         self.overlaps.insert(index, overlap);
     }
 
+    /// Returns how far its repairs so far, and duplicates of `deleted_count` characters, move the following text.
+    fn compute_shift(&self, deleted_count: u32) -> i64 {
+        self.repairs
+            .iter()
+            .map(Repair::get_length_change)
+            .sum::<i64>()
+            - i64::from(deleted_count)
+    }
+
     pub(in crate::query) fn new(state: FileState) -> Self {
         Self {
             state,
@@ -131,15 +136,15 @@ impl FileCheck {
 }
 
 struct FileChecker<'a> {
-    weave: &'a mut Weave,
+    text: MergedText<'a>,
     index: &'a Index,
     graph: &'a Graph,
     versions: &'a [Frontier; 2],
     sides: MergeSides,
-    /// The intersection and the union of `sides`.
+    /// The intersection of `sides`.
     base: Clock,
-    clock: Clock,
-    length: u32,
+    /// The sorted offsets of the lines of which each side has deleted another copy.
+    crossings: Vec<u32>,
     /// Replaces the whole text at `base`. A mismatch that is no conflict is then repaired.
     base_text: Option<&'a str>,
     file: FileId,
@@ -164,25 +169,49 @@ fn restore_offset(mut offset: u32, deletions: &[Replacement]) -> u32 {
 }
 
 impl FileChecker<'_> {
-    /// `smaller` and `larger` are the two sides.
+    /// `smaller` and `larger` are the two sides. `is_balanced` is as for [`MergedText::find_crossed_deletions`].
     fn check_file(
         &mut self,
         state: &FileState,
         [smaller, larger]: [Clock; 2],
+        is_balanced: bool,
     ) -> Result<FileCheck> {
         // Line counts apply to a whole file.
-        let changes = match self.evidence {
-            Some(_) => std::iter::once(0..self.length).collect(),
+        let mut changes = match self.evidence {
+            Some(_) => std::iter::once(0..self.text.length).collect(),
             None => self.list_changes(smaller, larger)?,
         };
-        let mut check = FileCheck::new(state.clone());
-        let mut deleted_count = 0;
-        for (excerpt, windows) in self.read_windows(&changes)? {
+        let ancestors = [self.base, self.sides.target, self.sides.source];
+        let (mut windows, mut excerpts) = self.text.read_windows(&changes, ancestors)?;
+        // The larger side shows what the smaller one has deleted.
+        let larger_index = 1 + usize::from(larger == self.sides.source);
+        let mut deletions = excerpts
+            .iter()
+            .flat_map(|excerpt| &excerpt.replacements[larger_index]);
+        if deletions.any(|deletion| deletion.text.contains('\n')) {
+            self.crossings = (self.text).find_crossed_deletions(
+                self.index,
+                [smaller, larger],
+                &changes,
+                is_balanced,
+            )?;
+        }
+        if !self.crossings.is_empty() {
+            changes.extend(self.crossings.iter().map(|&offset| offset..offset));
+            join_ranges(&mut changes);
+            (windows, excerpts) = self.text.read_windows(&changes, ancestors)?;
+        }
+        let (mut check, mut deleted_count) = (FileCheck::new(state.clone()), 0);
+        for windows in windows.chunk_by(|left, right| left.excerpt_index == right.excerpt_index) {
+            let excerpt = &excerpts[windows[0].excerpt_index];
             let excerpt_lines = Lines::with_start(&excerpt.text, excerpt.range.start);
-            for window in windows {
-                let lines = Lines::with_start(excerpt_lines.get_text(window.clone()), window.start);
-
-                self.check_window(&excerpt, &lines, &mut deleted_count, &mut check)?;
+            for Window { range, proof, .. } in windows {
+                let part = proof.as_ref().unwrap_or(range);
+                let lines = Lines::with_start(excerpt_lines.get_text(part.clone()), part.start);
+                match proof {
+                    Some(_) => self.add_conflict(range, &lines, deleted_count, &mut check)?,
+                    None => self.check_window(excerpt, &lines, &mut deleted_count, &mut check)?,
+                }
             }
         }
         Ok(check)
@@ -190,71 +219,65 @@ impl FileChecker<'_> {
 
     /// Lists the sorted ranges of the merged text at which `side` differs from the base.
     fn list_changes(&mut self, side: Clock, other_side: Clock) -> Result<Vec<Range<u32>>> {
-        let (graph, mut changes) = (self.graph, Vec::new());
-        let mut ranges = self
-            .weave
-            .list_edited_ranges(graph, self.clock, other_side)?;
-        join_ranges(&mut ranges);
-        for range in ranges {
-            self.weave
-                .visit_range_fragments(graph, self.clock, range, |fragment| {
-                    let [old, new] = [self.base, side].map(|clock| {
-                        compute_visible_range(&fragment, |actor| {
-                            graph.get_included_count(clock, actor)
-                        })
+        let (graph, base, mut changes) = (self.graph, self.base, Vec::new());
+        for range in self.text.list_edited_ranges(other_side)? {
+            self.text.visit_fragments(range, |fragment| {
+                let [old, new] = [base, side].map(|clock| {
+                    compute_visible_range(&fragment, |actor| graph.get_included_count(clock, actor))
+                });
+                if old != new {
+                    let [start, end] = [old.end.min(new.end), old.end.max(new.end)];
+                    changes.push(match fragment.deleters {
+                        [] => fragment.offset + start..fragment.offset + end,
+                        _ => fragment.offset..fragment.offset,
                     });
-                    if old != new {
-                        let [start, end] = [old.end.min(new.end), old.end.max(new.end)];
-                        changes.push(match fragment.deleters {
-                            [] => fragment.offset + start..fragment.offset + end,
-                            _ => fragment.offset..fragment.offset,
-                        });
-                    }
-                })?;
+                }
+            })?;
         }
         join_ranges(&mut changes);
         Ok(changes)
     }
 
-    /// Returns excerpts, each with the windows of `changes` in it.
-    fn read_windows(&mut self, changes: &[Range<u32>]) -> Result<Vec<(Excerpt, Vec<Range<u32>>)>> {
-        let ancestors = [self.base, self.sides.target, self.sides.source];
-        let mut margins = vec![INITIAL_MARGIN; changes.len()];
-        loop {
-            let mut ranges =
-                Vec::from_iter(changes.iter().zip(&margins).map(|(change, &margin)| {
-                    change.start.saturating_sub(margin)
-                        ..self.length.min(change.end.saturating_add(margin))
-                }));
-            join_ranges(&mut ranges);
-            let (mut results, mut is_complete) = (Vec::new(), true);
-            let mut remaining = changes.iter().zip(&mut margins).peekable();
-            for excerpt in read_excerpts(self.weave, self.graph, self.clock, &ranges, &ancestors)? {
-                let (starts, mut windows) = (list_common_line_starts(&excerpt), Vec::new());
-                while let Some((change, margin)) =
-                    remaining.next_if(|(change, _)| change.end <= excerpt.range.end)
-                {
-                    let first = starts.partition_point(|&start| start <= change.start);
-                    let start = (first
-                        .checked_sub(CONTEXT_LINE_COUNT + 1)
-                        .map(|index| starts[index]))
-                    .or((excerpt.range.start == 0).then_some(0));
-                    let last = starts.partition_point(|&start| start < change.end);
-                    let end =
-                        (starts.get(last + CONTEXT_LINE_COUNT).copied())
-                            .or((excerpt.range.end == self.length).then_some(self.length));
-                    match start.zip(end) {
-                        Some((start, end)) => windows.push(start..end),
-                        None => (*margin, is_complete) = (margin.saturating_mul(4), false),
-                    }
-                }
-                join_ranges(&mut windows);
-                results.push((excerpt, windows));
-            }
-            if is_complete {
-                return Ok(results);
-            }
-        }
+    fn build_edit_map(&mut self, lines: &Lines<'_>) -> Result<EditMap> {
+        let MergedText {
+            weave,
+            graph,
+            clock,
+            base,
+            ..
+        } = &mut self.text;
+        EditMap::build(weave, graph, (*clock, base), lines)
+    }
+
+    /// Returns the conflict of `range` of `lines`, whose edits are `edits`.
+    fn create_overlap(&self, edits: &EditMap, lines: &Lines<'_>, range: Range<u32>) -> Overlap {
+        let (effects, _) = find_nearest_effects(
+            self.graph,
+            edits,
+            lines,
+            &lines.find_lines(&range),
+            (self.sides, None),
+        );
+        let sides = list_merge_edits(self.graph, effects, self.versions);
+        Overlap::new(self.graph, edits, lines, range, sides)
+    }
+
+    /// Adds the conflict `range` to `check`, and names its sides by their edits of `lines`. Duplicates of
+    /// `deleted_count` characters precede it.
+    fn add_conflict(
+        &mut self,
+        range: &Range<u32>,
+        lines: &Lines<'_>,
+        deleted_count: u32,
+        check: &mut FileCheck,
+    ) -> Result<()> {
+        let edits = self.build_edit_map(lines)?;
+        let overlap = self.create_overlap(&edits, lines, lines.get_range(&(0..lines.get_count())));
+        let start = (i64::from(range.start) + check.compute_shift(deleted_count)) as u32;
+        check.regions.push(start..start + range.len() as u32);
+        let range = range.clone();
+        check.overlaps.push(Overlap { range, ..overlap });
+        Ok(())
     }
 
     /// Adds the duplicates and the conflicts of `window` to `check`, and the length of the duplicates to
@@ -270,7 +293,7 @@ impl FileChecker<'_> {
         let replacements = [0, 1, 2].map(|index| {
             let mut selected = select_replacements(&excerpt.replacements[index], &window);
             // A replacement at the end belongs to the next line.
-            if window.end < self.length
+            if window.end < self.text.length
                 && selected
                     .last()
                     .is_some_and(|last| last.range.start == window.end)
@@ -283,8 +306,13 @@ impl FileChecker<'_> {
             replacements.map(|list| apply_replacements(lines, &window, list));
         let is_base_unchanged = self.base_text == Some(&base);
         let base = self.base_text.unwrap_or(&base);
+        let end = window.end + u32::from(window.end == self.text.length);
+        let [first, end] =
+            [window.start, end].map(|end| self.crossings.partition_point(|&offset| offset < end));
+        let crossings = self.crossings[first..end].to_vec();
         if ((source == base && target == lines.text) || (target == base && source == lines.text))
             && self.evidence.is_none()
+            && crossings.is_empty()
         {
             return Ok(());
         }
@@ -311,8 +339,6 @@ impl FileChecker<'_> {
             restore_offset(start, &deletions)..restore_offset(end + 1, &deletions) - 1
         };
         let texts = MergeTexts::new(base, [&target, &source], &text);
-        let crossings =
-            find_crossed_deletions(self.weave, self.index, self.clock, self.sides, lines)?;
         let crossed_lines = Vec::from_iter(
             crossings
                 .into_iter()
@@ -335,21 +361,17 @@ impl FileChecker<'_> {
         );
         let mismatches = texts.find_mismatches(evidence, &crossed_lines, &mut history)?;
         if !mismatches.is_empty() {
-            let edits = EditMap::build(self.weave, graph, self.clock, lines)?;
+            let edits = self.build_edit_map(lines)?;
             let side_lines = [&target, &source].map(|text| Lines::new(text));
-            let mut shift = -i64::from(*deleted_count)
-                + check
-                    .repairs
-                    .iter()
-                    .map(Repair::get_length_change)
-                    .sum::<i64>();
+            let mut shift = check.compute_shift(*deleted_count);
             // With `evidence`, the window is the whole file, as the missing lines require.
-            if self.characters.is_none()
-                && (evidence.is_some() || has_editing_merge(self.index, self.file, self.clock))
-            {
-                let file = (self.file, &mut *self.weave);
+            if self.characters.is_none() && (evidence.is_some() || self.has_lost_text(&window)?) {
+                let file = (self.file, &mut *self.text.weave);
                 self.characters = Some(CharacterMap::read(
-                    self.index, file, self.sides, self.clock,
+                    self.index,
+                    file,
+                    self.sides,
+                    self.text.clock,
                 )?);
             }
             for mismatch in mismatches {
@@ -373,18 +395,8 @@ impl FileChecker<'_> {
                 shift += repairs.iter().map(Repair::get_length_change).sum::<i64>();
                 check.repairs.extend(repairs);
                 if let Decision::Conflict { .. } = mismatch.decision {
-                    let (effects, _) = find_nearest_effects(
-                        graph,
-                        &edits,
-                        lines,
-                        &lines.find_lines(&range),
-                        self.sides,
-                    );
-                    let sides = list_merge_edits(graph, effects, self.versions);
-                    check
-                        .regions
-                        .push(start as u32..(i64::from(end) + shift) as u32);
-                    (check.overlaps).push(Overlap::new(graph, &edits, lines, range, sides));
+                    (check.regions).push(start as u32..(i64::from(end) + shift) as u32);
+                    (check.overlaps).push(self.create_overlap(&edits, lines, range));
                 }
             }
         }
@@ -396,32 +408,62 @@ impl FileChecker<'_> {
         Ok(())
     }
 
+    /// Returns whether `range` may have text of which a merge and a concurrent writer have each deleted another
+    /// copy: only merges have deleted one, and it is beside a concurrent deletion.
+    fn has_lost_text(&mut self, range: &Range<u32>) -> Result<bool> {
+        let (graph, clock, record) = (
+            self.graph,
+            self.text.clock,
+            self.index.files.find_record(self.file),
+        );
+        let Some(record) =
+            record.filter(|record| !record.merge_writes.list_editing_records().is_empty())
+        else {
+            return Ok(false);
+        };
+        let (mut merge_deletions, mut deletions) = (Vec::new(), Vec::new());
+        (self.text.weave).visit_range_fragments(graph, clock, range.clone(), |fragment| {
+            let ids = fragment.deleters.iter().map(|deleter| deleter.id);
+            if ids
+                .clone()
+                .all(|id| record.is_merge_write(graph, clock, id))
+            {
+                merge_deletions.extend(ids.clone());
+            }
+            deletions.extend(ids);
+        })?;
+        Ok(merge_deletions.iter().any(|&id| {
+            record.has_restored_text
+                || deletions
+                    .iter()
+                    .any(|&other| are_concurrent(graph, [id, other]))
+        }))
+    }
+
     /// Returns whether a rewrite that the base lacks has edited text in `range`.
     fn has_rewrite(&mut self, range: Range<u32>) -> Result<bool> {
         let (graph, mut is_found) = (self.graph, false);
-        self.weave
-            .visit_range_fragments(graph, self.clock, range, |fragment| {
-                let deletions = fragment.deleters.iter().map(|deleter| deleter.id);
-                let revivals = list_revivals(&fragment);
-                is_found = is_found
-                    || (deletions.chain(revivals).chain(fragment.span.origin))
-                        .any(|id| !graph.includes(self.base, id) && (self.is_rewrite)(id));
-            })?;
+        self.text.visit_fragments(range, |fragment| {
+            let deletions = fragment.deleters.iter().map(|deleter| deleter.id);
+            let revivals = list_revivals(&fragment);
+            is_found = is_found
+                || (deletions.chain(revivals).chain(fragment.span.origin))
+                    .any(|id| !graph.includes(self.base, id) && (self.is_rewrite)(id));
+        })?;
         Ok(is_found)
     }
 
     fn list_insertions(&mut self, range: Range<u32>) -> Result<Insertions> {
         let (mut insertions, mut end) = (Insertions::new(), range.start);
-        self.weave
-            .visit_spans(self.graph, self.clock, range, |span| {
-                end += span.length;
-                if let Some(delta) = span.origin {
-                    insertions
-                        .entry(delta)
-                        .or_default()
-                        .push(end - span.length..end);
-                }
-            })?;
+        (self.text.weave).visit_spans(self.graph, self.text.clock, range, |span| {
+            end += span.length;
+            if let Some(delta) = span.origin {
+                insertions
+                    .entry(delta)
+                    .or_default()
+                    .push(end - span.length..end);
+            }
+        })?;
         insertions.values_mut().for_each(join_ranges);
         Ok(insertions)
     }
@@ -445,22 +487,24 @@ impl TextHistory for WindowHistory<'_, '_> {
     fn has_replaced_text(&mut self, lines: &Range<usize>, side: usize) -> Result<bool> {
         let range = (self.get_union_range)(lines);
         let FileChecker {
-            weave,
+            text,
             graph,
-            clock,
             sides,
             is_rewrite,
             ..
         } = self.checker;
         let (side_clock, mut is_found) = ([sides.target, sides.source][side], false);
-        weave.visit_range_fragments(graph, *clock, range, |fragment| {
+        let duplicates = self.versions[0].1;
+        text.visit_fragments(range, |fragment| {
             let get_count = |actor| graph.get_included_count(side_clock, actor);
+            let (start, end) = (fragment.offset, fragment.offset + fragment.span.length);
+            let is_replaced = || match fragment.deleters {
+                [] => (select_replacements(duplicates, &(start..end)).iter())
+                    .any(|duplicate| duplicate.range.start < end && start < duplicate.range.end),
+                deleters => deleters.iter().any(|deleter| is_rewrite(deleter.id)),
+            };
             is_found = is_found
-                || (!compute_visible_range(&fragment, get_count).is_empty()
-                    && fragment
-                        .deleters
-                        .iter()
-                        .any(|deleter| is_rewrite(deleter.id)));
+                || (!compute_visible_range(&fragment, get_count).is_empty() && is_replaced());
         })?;
         Ok(is_found)
     }
@@ -504,20 +548,6 @@ fn list_shared_lines(lines: &Lines<'_>, versions: [(&str, &[Replacement]); 3]) -
     shared_lines.collect()
 }
 
-/// Lists the offsets after the line breaks of `excerpt` that the base has too.
-fn list_common_line_starts(excerpt: &Excerpt) -> Vec<u32> {
-    let lines = Lines::with_start(&excerpt.text, excerpt.range.start);
-    let mut insertions = excerpt.replacements[0].iter().peekable();
-    let starts = (1..lines.get_count()).map(|line| lines.get_start(line));
-    let starts = starts.filter(|&start| {
-        while insertions.next_if(|next| next.range.end < start).is_some() {}
-        insertions
-            .peek()
-            .is_none_or(|next| start <= next.range.start)
-    });
-    starts.collect()
-}
-
 /// A merge's writes have an inferred cause, which may be git's.
 fn has_exact_cause(index: &Index, delta: DeltaId, causes: &FxHashSet<DeltaId>) -> bool {
     causes.contains(&index.get_cause(delta)) && index.get_certainty(delta) == Certainty::Exact
@@ -549,24 +579,14 @@ impl<S: Source> Document<S> {
         let base = intersect_clocks(&mut self.index.graph, &[sides.source, sides.target])?;
         let git_causes = self.list_git_copy_causes(sides)?;
         self.map_weave(state, &[clock], |index, weave, _| {
-            let (graph, ancestors) = (&index.graph, [base, sides.target, sides.source]);
-            let range = 0..weave.get_length(graph, clock)?;
-            let excerpts = read_excerpts(
-                weave,
-                graph,
-                clock,
-                std::slice::from_ref(&range),
-                &ancestors,
-            )?;
             let mut checker = FileChecker {
-                weave,
+                text: MergedText::new(weave, &index.graph, clock, base)?,
                 index,
-                graph,
+                graph: &index.graph,
                 versions,
                 sides,
                 base,
-                clock,
-                length: range.end,
+                crossings: Vec::new(),
                 base_text: Some(base_text),
                 file: state.entry.file,
                 characters: None,
@@ -574,14 +594,7 @@ impl<S: Source> Document<S> {
                 is_rewrite: &|delta| index.is_rewrite(state.entry.file, clock, delta),
                 evidence: Some(evidence),
             };
-            let mut check = FileCheck::new(state.clone());
-            checker.check_window(
-                &excerpts[0],
-                &Lines::new(&excerpts[0].text),
-                &mut 0,
-                &mut check,
-            )?;
-            Ok(check)
+            checker.check_file(state, [sides.source, sides.target], false)
         })
     }
 
@@ -614,29 +627,30 @@ impl<S: Source> Document<S> {
         if states.is_empty() {
             return Ok(Vec::new());
         }
-        let mut source_surplus = 0;
+        // The deltas that only the source has, and those of the target.
+        let mut counts = [0; 2];
         (self.index.graph).diff_clocks(
             sides.target,
             sides.source,
             |_, target_count, source_count| {
-                source_surplus += i64::from(source_count) - i64::from(target_count)
+                counts[usize::from(target_count > source_count)] +=
+                    u64::from(target_count.abs_diff(source_count))
             },
         );
-        let mut sorted_sides = [sides.source, sides.target];
-        sorted_sides.rotate_left(usize::from(source_surplus > 0));
+        let sorted_sides = sides.get_clocks(usize::from(counts[0] <= counts[1]));
+        let is_balanced = counts[0].max(counts[1]) <= MAX_BALANCED_RATIO * counts[0].min(counts[1]);
         let base = intersect_clocks(&mut self.index.graph, &sorted_sides)?;
         let git_causes = self.list_git_copy_causes(sides)?;
         self.map_text_files(states, clock, |reader| {
             let (state, index) = (reader.state, reader.index);
             let mut checker = FileChecker {
-                length: reader.get_length()?,
+                text: MergedText::new(reader.get_weave(), &index.graph, clock, base)?,
                 index,
                 graph: &index.graph,
-                weave: reader.get_weave(),
                 versions,
                 sides,
                 base,
-                clock,
+                crossings: Vec::new(),
                 base_text: None,
                 file: state.entry.file,
                 characters: None,
@@ -644,7 +658,7 @@ impl<S: Source> Document<S> {
                 is_rewrite: &|delta| index.is_rewrite(state.entry.file, clock, delta),
                 evidence: doubts.get(&state.entry.file),
             };
-            checker.check_file(state, sorted_sides)
+            checker.check_file(state, sorted_sides, is_balanced)
         })
     }
 }

@@ -39,7 +39,7 @@ pub(super) struct Segment {
 pub(super) trait TextHistory {
     fn list_shared_lines(&self) -> Vec<SharedLine>;
 
-    /// Returns whether git or a merge has deleted, in `lines`, text that `side` shows.
+    /// Returns whether git or a merge, this one included, has deleted, in `lines`, text that `side` shows.
     fn has_replaced_text(&mut self, lines: &Range<usize>, side: usize) -> Result<bool>;
 
     /// `is_misaligned` says that `lines` has a shared line, which the three-way merge has aligned with another.

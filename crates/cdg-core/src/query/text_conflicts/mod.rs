@@ -20,6 +20,8 @@ mod overlaps;
 mod repairs;
 mod side_texts;
 pub(super) mod three_way;
+mod unshared_edits;
+mod windows;
 
 pub use details::{ConflictDetail, ConflictSide};
 pub(super) use excerpts::compute_visible_range;

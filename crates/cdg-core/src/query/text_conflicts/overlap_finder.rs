@@ -18,6 +18,8 @@ use crate::query::merge_sides::{MergeSides, has_common_descendant};
 const MAX_LIVE_INTERVAL_MS: u64 = 5000;
 /// The most deltas of one such person that the other has not received.
 const MAX_LIVE_LAG: u32 = 256;
+/// From this many concurrent edits of a line on, one test for live typing precedes those of each pair.
+const MIN_TYPIST_COUNT: usize = 3;
 
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(in crate::query) struct Overlap {
@@ -87,6 +89,18 @@ enum Comparison {
 struct Region {
     lines: Range<usize>,
     sides: Vec<DeltaId>,
+    /// The records from which a correction must descend too, because no side shows what their merges did.
+    records: Vec<DeltaId>,
+}
+
+impl Region {
+    fn new(lines: Range<usize>, sides: Vec<DeltaId>) -> Self {
+        Self {
+            lines,
+            sides,
+            records: Vec::new(),
+        }
+    }
 }
 
 /// The branch and the time in milliseconds of deltas that may be live typing, or `None` for a delta
@@ -97,6 +111,17 @@ pub(super) struct CheckedMerge {
     pub id: DeltaId,
     pub record: Arc<ConflictRecord>,
     pub sides: MergeSides,
+    /// The actors in which `sides` differ, if they are few.
+    pub actors: Option<Box<[ActorId]>>,
+}
+
+impl CheckedMerge {
+    /// Returns the number of deltas of `actor` that both sides have.
+    fn count_shared_deltas(&self, graph: &Graph, actor: ActorId) -> u32 {
+        let [target, source] =
+            (self.sides.get_clocks(0)).map(|clock| graph.get_included_count(clock, actor));
+        target.min(source)
+    }
 }
 
 pub(super) struct OverlapFinder<'a> {
@@ -107,8 +132,13 @@ pub(super) struct OverlapFinder<'a> {
     pub edits: &'a EditMap,
     pub resolutions: &'a [DeltaId],
     pub merges: &'a [CheckedMerge],
-    /// For an actor, each merge in which only the source has some of its deltas.
-    pub merges_by_actor: FxHashMap<ActorId, Vec<MergeSides>>,
+    /// For an actor, the index of each merge in which only the source has some of its deltas.
+    pub merges_by_actor: &'a FxHashMap<ActorId, Vec<usize>>,
+    /// Returns whether a three-way check wrote an edit.
+    pub is_merge_edit: &'a dyn Fn(DeltaId) -> bool,
+    /// The recorded regions that users have corrected without having the record, each with that record. Those
+    /// users saw the conflicts of unchecked edits instead, so the record settles nothing there.
+    pub unseen_regions: Vec<(Range<usize>, DeltaId)>,
     /// For an actor, the greatest number of its deltas that both sides of a merge have.
     pub shared_counts: FxHashMap<ActorId, u32>,
     pub keystrokes: &'a Keystrokes,
@@ -146,6 +176,7 @@ fn join_regions(graph: &Graph, mut regions: Vec<Region>) -> Vec<Region> {
         if is_touching {
             region.lines.end = region.lines.end.max(next.lines.end);
             region.sides.append(&mut next.sides);
+            region.records.append(&mut next.records);
         }
         is_touching
     });
@@ -185,17 +216,23 @@ pub(super) fn list_merge_edits(
 
 /// Returns the effects of both `sides` on a region of a three-way check. A line diff may align a change
 /// elsewhere than its splices, so `region` is widened until it has edits of both. Also returns its end.
+/// `actors` are those in which `sides` differ, if they are known.
 pub(super) fn find_nearest_effects(
     graph: &Graph,
     edits: &EditMap,
     lines: &Lines<'_>,
     region: &Range<usize>,
-    sides: MergeSides,
+    (sides, actors): (MergeSides, Option<&[ActorId]>),
 ) -> ([Effect; 2], usize) {
     let mut margin = 0;
     loop {
         let spans = edits.list_edits(&(region.start.saturating_sub(margin)..region.end + margin));
-        let effects = compute_effects(graph, &SpanIndex::new(spans, 2), sides);
+        let is_relevant = |span: &&EditSpan| actors.is_none_or(|actors| span.has_actor(actors));
+        let spans = Vec::from_iter(spans.iter().filter(is_relevant));
+        let effects = [0, 1].map(|side| {
+            let [clock, other_clock] = sides.get_clocks(side);
+            Effect::compute(graph, spans.iter().copied(), clock, other_clock)
+        });
         if margin > lines.get_count() || effects.iter().all(|effect| !effect.ids.is_empty()) {
             return (effects, region.end + margin);
         }
@@ -206,30 +243,35 @@ pub(super) fn find_nearest_effects(
 impl OverlapFinder<'_> {
     /// Lists the overlaps that the rest of the file cannot change. `recorded_regions` are those of the
     /// unresolved `merges`. `merge_races` have a merge's edit, and a concurrent one of the same text.
+    /// Each overlap has the result of [`Self::widen_to_corrections`].
     pub fn find_overlaps(
         &mut self,
         recorded_regions: &[(&CheckedMerge, Range<u32>)],
         merge_races: &[(Range<u32>, [DeltaId; 2])],
-    ) -> Vec<Overlap> {
-        let (mut regions, mut undecided_line) = self.find_unchecked_regions();
-        regions.append(&mut self.find_recorded_regions(recorded_regions, &mut undecided_line));
+    ) -> Vec<(Overlap, Option<Range<usize>>)> {
+        let (mut recorded_regions, recorded_line) = self.find_recorded_regions(recorded_regions);
+        let (mut regions, unchecked_line) = self.find_unchecked_regions(recorded_line);
+        let mut undecided_line = recorded_line.min(unchecked_line);
+        regions.append(&mut recorded_regions);
         for (range, sides @ [first, second]) in merge_races {
             let lines = self.lines.find_lines(range);
             if !self.is_complete && lines.end + 1 >= self.lines.get_count() {
                 undecided_line = undecided_line.min(lines.start);
-            } else if !self.is_settled(*first, *second) && !self.is_corrected(sides, &lines) {
-                regions.push(Region {
-                    lines,
-                    sides: sides.to_vec(),
-                });
+            } else if !self.is_settled([*first, *second], None) && !self.is_corrected(sides, &lines)
+            {
+                regions.push(Region::new(lines, sides.to_vec()));
             }
         }
         let convert_region = |region: Region| {
-            let (range, sides) = (
+            let (range, widened) = (
                 self.lines.get_range(&region.lines),
-                region.sides.into_iter(),
+                self.widen_to_corrections(&region),
             );
-            Overlap::new(self.graph, self.edits, self.lines, range, sides.collect())
+            let sides = region.sides.into_iter().collect();
+            (
+                Overlap::new(self.graph, self.edits, self.lines, range, sides),
+                widened,
+            )
         };
         join_regions(self.graph, regions)
             .into_iter()
@@ -238,19 +280,19 @@ impl OverlapFinder<'_> {
             .collect()
     }
 
-    /// Also returns the first line that a region of the rest of the file may reach.
-    fn find_unchecked_regions(&mut self) -> (Vec<Region>, usize) {
+    /// Examines the gaps before `end_line`. Also returns the first line that a region of the rest of the file may reach.
+    fn find_unchecked_regions(&mut self, end_line: usize) -> (Vec<Region>, usize) {
         let (mut regions, line_count) = (Vec::new(), self.lines.get_count());
         let gap_count = if self.is_complete {
             line_count + 1
         } else {
-            line_count - 1
+            end_line.min(line_count - 1)
         };
         for line in 0..gap_count {
             let spans = self.edits.list_edits(&(line..line));
             if spans.len() > 1 {
-                let (sides, lines) = (self.find_conflicting_tips(spans), line..line);
-                regions.extend(sides.map(|sides| Region { lines, sides }));
+                let sides = self.find_conflicting_tips(spans, line);
+                regions.extend(sides.map(|sides| Region::new(line..line, sides)));
             }
         }
         self.add_mixed_lines(&mut regions, gap_count);
@@ -259,7 +301,7 @@ impl OverlapFinder<'_> {
             let max_line = regions
                 .get(index + 1)
                 .map_or(self.lines.get_count(), |next| next.lines.start);
-            let Region { lines, sides } = &mut regions[index];
+            let Region { lines, sides, .. } = &mut regions[index];
             let clocks = sides
                 .iter()
                 .filter_map(|&side| self.graph.get_delta_clock(side));
@@ -278,7 +320,7 @@ impl OverlapFinder<'_> {
             false => regions.pop().map_or(0, |region| region.lines.start),
         };
         regions.retain(|region| !self.is_corrected(&region.sides, &region.lines));
-        for Region { lines, sides } in &mut regions {
+        for Region { lines, sides, .. } in &mut regions {
             let edits = reduce_edits(self.graph, list_latest_ids(self.edits.list_edits(lines)));
             let mut edits = edits.to_vec();
             edits.retain(|&id| !has_common_descendant(self.graph, sides, &[id]));
@@ -296,22 +338,13 @@ impl OverlapFinder<'_> {
             if spans.len() < 2 || gaps.contains(&lines.start) || gaps.contains(&lines.end) {
                 continue;
             }
-            if let Some(sides) = self.find_conflicting_tips(spans)
+            if let Some(sides) = self.find_conflicting_tips(spans, line)
                 && list_mixed_lines(self.graph, self.edits, lines.clone(), &sides).count() > 0
             {
-                regions.push(Region { lines, sides });
+                regions.push(Region::new(lines, sides));
             }
         }
         regions.sort_by_key(|region| region.lines.start);
-    }
-
-    /// Returns whether a three-way check wrote the edit `id`.
-    fn is_merge_edit(&self, id: DeltaId) -> bool {
-        self.merges.iter().any(|merge| {
-            id.actor == merge.id.actor
-                && id.sequence < merge.id.sequence
-                && merge.sides.joins_deltas(self.graph, &[id])
-        })
     }
 
     /// Returns whether one of `ids` descends from all `sides`. The edits of a merge correct nothing.
@@ -319,17 +352,41 @@ impl OverlapFinder<'_> {
         ids.any(|id| {
             has_common_descendant(self.graph, sides, &[id])
                 && !sides.contains(&id)
-                && !self.is_merge_edit(id)
+                && !(self.is_merge_edit)(id)
+        })
+    }
+
+    fn has_adjacent_correction(&self, sides: &[DeltaId], lines: &Range<usize>) -> bool {
+        self.edits.list_edits(lines).iter().any(|span| {
+            self.has_correction(sides, std::iter::once(span.get_latest_id()))
+                && self.edits.was_adjacent(self.graph, span, lines)
+                && !self.has_unseen_deletion(sides, lines, span.get_latest_id())
+        })
+    }
+
+    /// Returns whether a user has deleted text between two of `lines`, concurrently with `correction` and with
+    /// one of `sides`. For the writer of `correction`, those lines were then not one region.
+    fn has_unseen_deletion(
+        &self,
+        sides: &[DeltaId],
+        lines: &Range<usize>,
+        correction: DeltaId,
+    ) -> bool {
+        let clock = (self.graph.get_delta_clock(correction)).expect("the edit was ingested");
+        let mut spans = (lines.clone().skip(1)).flat_map(|line| self.edits.list_gap_edits(line));
+        spans.any(|span| {
+            let actor = span.first_id.actor;
+            let unseen = DeltaId::new(actor, self.graph.get_included_count(clock, actor));
+            let id = unseen.max(span.get_earliest_id());
+            id <= span.get_latest_id()
+                && !has_common_descendant(self.graph, sides, &[id])
+                && !(self.is_merge_edit)(id)
         })
     }
 
     /// Returns whether `lines`, and each mixed one of them, have a correction.
     fn is_corrected(&self, sides: &[DeltaId], lines: &Range<usize>) -> bool {
-        let is_correction = |span: &EditSpan| {
-            self.has_correction(sides, std::iter::once(span.get_latest_id()))
-                && self.edits.was_adjacent(self.graph, span, lines)
-        };
-        self.edits.list_edits(lines).iter().any(is_correction)
+        self.has_adjacent_correction(sides, lines)
             && list_mixed_lines(self.graph, self.edits, lines.clone(), sides).all(|(line, tips)| {
                 let is_later = |&tip: &DeltaId| !has_common_descendant(self.graph, &[tip], sides);
                 tips.iter().all(is_later)
@@ -337,18 +394,14 @@ impl OverlapFinder<'_> {
             })
     }
 
-    /// Returns the lines of `overlap` with the adjacent ones that have a correction, if there are such lines.
-    pub fn widen_to_corrections(&self, overlap: &Overlap) -> Option<Range<usize>> {
+    /// Returns the lines of `region` with the adjacent ones that have a correction, if there are such lines.
+    fn widen_to_corrections(&self, region: &Region) -> Option<Range<usize>> {
+        let seen_deltas = [&region.sides[..], &region.records].concat();
         let has_correction = |&line: &usize| {
-            self.has_correction(
-                &overlap.sides,
-                self.edits
-                    .list_line_edits(line)
-                    .iter()
-                    .map(EditSpan::get_latest_id),
-            )
+            let spans = self.edits.list_line_edits(line).iter();
+            self.has_correction(&seen_deltas, spans.map(EditSpan::get_latest_id))
         };
-        let lines = self.lines.find_lines(&overlap.range);
+        let lines = self.lines.find_lines(&self.lines.get_range(&region.lines));
         let start = lines.start - (0..lines.start).rev().take_while(has_correction).count();
         let end = lines.end
             + (lines.end..self.lines.get_count())
@@ -375,31 +428,36 @@ impl OverlapFinder<'_> {
     }
 
     /// Returns the causally maximal edits of `spans` if they conflict. A merge's own edit hides no conflict
-    /// between the edits that precede it.
-    fn find_conflicting_tips(&mut self, spans: &[EditSpan]) -> Option<Vec<DeltaId>> {
+    /// between the edits that precede it. `spans` are at `line`, or at the gap before it.
+    fn find_conflicting_tips(&mut self, spans: &[EditSpan], line: usize) -> Option<Vec<DeltaId>> {
         let tips = reduce_edits(self.graph, list_latest_ids(spans));
-        if self.has_conflicting_pair(spans, &tips) {
+        if self.has_conflicting_pair(spans, line, &tips) {
             return Some(tips.to_vec());
         }
-        tips.iter().find(|&&tip| self.is_merge_edit(tip))?;
+        tips.iter().find(|&&tip| (self.is_merge_edit)(tip))?;
         let mut ids = list_latest_ids(spans);
-        ids.retain(|&id| !self.is_merge_edit(id));
+        ids.retain(|&id| !(self.is_merge_edit)(id));
         let tips = reduce_edits(self.graph, ids);
-        self.has_conflicting_pair(spans, &tips)
+        self.has_conflicting_pair(spans, line, &tips)
             .then(|| tips.to_vec())
     }
 
     /// Returns whether two of `tips`, the causally maximal edits of `spans`, conflict.
-    fn has_conflicting_pair(&mut self, spans: &[EditSpan], tips: &[DeltaId]) -> bool {
+    fn has_conflicting_pair(&mut self, spans: &[EditSpan], line: usize, tips: &[DeltaId]) -> bool {
         let graph = self.graph;
         if tips.len() < 2 || has_common_descendant(graph, tips, self.resolutions) {
             return false;
         }
         // Of tips that made equal deletions, only the first is compared with the others.
         let (index, mut distinct_tips) = (&SpanIndex::new(spans, tips.len()), Vec::new());
-        'tips: for &tip in tips {
+        let missing_count = self.missing_keystrokes.len();
+        // Without the times of the keystrokes, the scan is repeated anyway.
+        let is_typed = tips.len() >= MIN_TYPIST_COUNT
+            && (self.are_all_live_typing(spans, tips)
+                || self.missing_keystrokes.len() > missing_count);
+        'tips: for &tip in tips.iter().filter(|_| !is_typed) {
             for &other in &distinct_tips {
-                match self.compare_edits(index, tip, other) {
+                match self.compare_edits(index, line, [tip, other]) {
                     Comparison::Conflicting => return true,
                     Comparison::Equal => continue 'tips,
                     Comparison::Compatible => {}
@@ -407,42 +465,78 @@ impl OverlapFinder<'_> {
             }
             distinct_tips.push(tip);
         }
-        // A merge does not check the edits that both of its sides have, and later edits may hide them.
-        let shared_edits = spans.iter().filter_map(|span| {
-            let last_sequence = self.get_shared_count(span.first_id.actor).checked_sub(1)?;
-            let id = span
-                .get_latest_id()
-                .min(DeltaId::new(span.first_id.actor, last_sequence));
-            (span.get_earliest_id() <= id).then_some(id)
-        });
-        let shared_edits = shared_edits.collect();
-        reduce_edits(graph, shared_edits).iter().any(|&other| {
-            (tips.iter()).any(|&tip| {
-                !graph.is_ancestor(other, tip)
-                    && self.compare_edits(index, tip, other) == Comparison::Conflicting
+        // A merge does not check the edits that both of its sides have, and later edits may hide them. That holds
+        // for all merges together, and for each one that has checked a pair of `tips`.
+        let checks = self.list_checks(tips);
+        (std::iter::once(None).chain(checks.into_iter().map(Some))).any(|check| {
+            let shared_edits = spans.iter().filter_map(|span| {
+                let actor = span.first_id.actor;
+                let count = match check {
+                    Some(index) => self.merges[index].count_shared_deltas(graph, actor),
+                    None => self.get_shared_count(actor),
+                };
+                let id = (span.get_latest_id()).min(DeltaId::new(actor, count.checked_sub(1)?));
+                (span.get_earliest_id() <= id).then_some(id)
+            });
+            let shared_edits = shared_edits.collect();
+            reduce_edits(graph, shared_edits).iter().any(|&other| {
+                (tips.iter()).any(|&tip| {
+                    !graph.is_ancestor(other, tip)
+                        && self.compare_edits(index, line, [tip, other]) == Comparison::Conflicting
+                })
             })
         })
     }
 
+    /// Lists the indexes of the merges in which each side has one of `tips` that the other lacks.
+    fn list_checks(&self, tips: &[DeltaId]) -> Vec<usize> {
+        let indexes = tips
+            .iter()
+            .filter_map(|tip| self.merges_by_actor.get(&tip.actor));
+        let mut indexes = Vec::from_iter(indexes.flatten().copied());
+        indexes.sort_unstable();
+        indexes.dedup();
+        indexes.retain(|&index| {
+            [0, 1]
+                .map(|side| self.merges[index].sides.get_clocks(side))
+                .iter()
+                .all(|&[own, other]| {
+                    (tips.iter()).any(|&tip| {
+                        self.graph.includes(own, tip) && !self.graph.includes(other, tip)
+                    })
+                })
+        });
+        indexes
+    }
+
     fn get_shared_count(&mut self, actor: ActorId) -> u32 {
         *self.shared_counts.entry(actor).or_insert_with(|| {
-            let get_count = |clock| self.graph.get_included_count(clock, actor);
-            let sides = self.merges.iter().map(|merge| merge.sides);
-            let counts = sides.map(|sides| get_count(sides.target).min(get_count(sides.source)));
-            counts.max().unwrap_or(0)
+            let (length, mut count) = (self.graph.get_actor_length(actor), 0);
+            for merge in self.merges.iter().rev() {
+                count = count.max(merge.count_shared_deltas(self.graph, actor));
+                if count == length {
+                    break;
+                }
+            }
+            count
         })
     }
 
-    /// Returns whether a resolution or a three-way check has seen the concurrent edits `first` and `second`.
-    fn is_settled(&mut self, first: DeltaId, second: DeltaId) -> bool {
-        has_common_descendant(self.graph, &[first, second], self.resolutions)
-            || self.is_checked(first, second)
-            || self.is_checked(second, first)
+    /// Returns whether a resolution or a three-way check has seen the concurrent edits `pair`, which may be at `line`.
+    fn is_settled(&mut self, pair @ [first, second]: [DeltaId; 2], line: Option<usize>) -> bool {
+        has_common_descendant(self.graph, &pair, self.resolutions)
+            || self.is_checked(pair, line)
+            || self.is_checked([second, first], line)
     }
 
     /// Compares what the concurrent edits `tip` and `other`, with their ancestors, did to `spans`.
-    fn compare_edits(&mut self, spans: &SpanIndex<'_>, tip: DeltaId, other: DeltaId) -> Comparison {
-        if self.is_settled(tip, other) {
+    fn compare_edits(
+        &mut self,
+        spans: &SpanIndex<'_>,
+        line: usize,
+        [tip, other]: [DeltaId; 2],
+    ) -> Comparison {
+        if self.is_settled([tip, other], Some(line)) {
             return Comparison::Compatible;
         }
         let graph = self.graph;
@@ -452,7 +546,11 @@ impl OverlapFinder<'_> {
         let effects = compute_effects(graph, spans, sides);
         let [first, second] = &effects;
         if !first.has_insertions && !second.has_insertions && first.deletions == second.deletions {
-            Comparison::Equal
+            // A third edit may conflict with the deletion of text that only one of them has had.
+            match first.has_hidden_deletions || second.has_hidden_deletions {
+                true => Comparison::Compatible,
+                false => Comparison::Equal,
+            }
         } else if self.is_redundant(tip, first, second)
             || self.is_redundant(other, second, first)
             || self.is_live_typing(&effects, sides)
@@ -466,32 +564,26 @@ impl OverlapFinder<'_> {
     /// Returns whether `effect`, which ends with `tip`, is empty or only deletes duplicates that
     /// `other` deletes too.
     fn is_redundant(&self, tip: DeltaId, effect: &Effect, other: &Effect) -> bool {
-        effect.ids.is_empty() || (effect.is_part_of(other) && self.is_merge_edit(tip))
+        effect.ids.is_empty() || (effect.is_part_of(other) && (self.is_merge_edit)(tip))
     }
 
     /// Returns whether a three-way check merged a source with `source_edit` into a target with `target_edit`.
-    fn is_checked(&mut self, source_edit: DeltaId, target_edit: DeltaId) -> bool {
-        let (graph, actor) = (self.graph, source_edit.actor);
-        let has_new_deltas = |sides: &MergeSides| {
-            graph.get_included_count(sides.source, actor)
-                > graph.get_included_count(sides.target, actor)
-        };
-        let list_merges = || {
-            self.merges
-                .iter()
-                .map(|merge| merge.sides)
-                .filter(has_new_deltas)
-                .collect()
-        };
-        self.merges_by_actor
-            .entry(actor)
-            .or_insert_with(list_merges)
-            .iter()
-            .any(|sides| {
-                graph.includes(sides.source, source_edit)
-                    && graph.includes(sides.target, target_edit)
-                    && sides.joins_deltas(graph, &[source_edit, target_edit])
-            })
+    fn is_checked(
+        &mut self,
+        pair @ [source_edit, target_edit]: [DeltaId; 2],
+        line: Option<usize>,
+    ) -> bool {
+        let (graph, indexes) = (self.graph, self.merges_by_actor.get(&source_edit.actor));
+        indexes.into_iter().flatten().any(|&index| {
+            let CheckedMerge { id, sides, .. } = self.merges[index];
+            graph.includes(sides.source, source_edit)
+                && graph.includes(sides.target, target_edit)
+                && sides.joins_deltas(graph, &pair)
+                && !(self.unseen_regions.iter()).any(|(lines, record)| {
+                    *record == id
+                        && line.is_some_and(|line| (lines.start..=lines.end).contains(&line))
+                })
+        })
     }
 
     /// Returns whether `effects` are nearly simultaneous keystrokes on one branch that delete no
@@ -517,8 +609,50 @@ impl OverlapFinder<'_> {
         {
             return false;
         }
+        self.are_simultaneous_keystrokes(first.ids.iter().chain(&second.ids))
+    }
+
+    /// Returns true only if each pair of `tips`, the causally maximal edits of `spans`, is live typing there.
+    fn are_all_live_typing(&mut self, spans: &[EditSpan], tips: &[DeltaId]) -> bool {
+        let graph = self.graph;
+        let clocks = Vec::from_iter(tips.iter().filter_map(|&tip| graph.get_delta_clock(tip)));
+        let (mut common_counts, mut ids, mut deleted_positions) =
+            (FxHashMap::default(), Vec::new(), FxHashSet::default());
+        for span in spans {
+            let actor = span.first_id.actor;
+            let common_count = *common_counts.entry(actor).or_insert_with(|| {
+                let mut counts = clocks
+                    .iter()
+                    .map(|&clock| graph.get_included_count(clock, actor));
+                counts
+                    .try_fold(u32::MAX, |min, count| (count > 0).then_some(min.min(count)))
+                    .unwrap_or(0)
+            });
+            if span.get_latest_id().sequence < common_count {
+                continue;
+            }
+            for (position, id) in span
+                .list_characters()
+                .filter(|(_, id)| common_count <= id.sequence)
+            {
+                if id.sequence - common_count >= MAX_LIVE_LAG
+                    || ids.last() == Some(&id)
+                    || (span.is_deletion() && !deleted_positions.insert(position))
+                {
+                    return false;
+                }
+                ids.push(id);
+            }
+        }
+        self.are_simultaneous_keystrokes(ids.iter())
+    }
+
+    /// Returns whether `ids` are keystrokes on one branch within [`MAX_LIVE_INTERVAL_MS`].
+    fn are_simultaneous_keystrokes<'b>(
+        &mut self,
+        ids: impl Iterator<Item = &'b DeltaId> + Clone,
+    ) -> bool {
         let (mut branch, mut min_time_ms, mut max_time_ms) = (None, u64::MAX, 0);
-        let ids = first.ids.iter().chain(&second.ids);
         for id in ids.clone() {
             match self.keystrokes.get(id) {
                 Some(&Some((ref name, time_ms))) if *branch.get_or_insert(name) == name => {
@@ -535,22 +669,26 @@ impl OverlapFinder<'_> {
         branch.is_some() && max_time_ms - min_time_ms <= MAX_LIVE_INTERVAL_MS
     }
 
-    /// Lowers `undecided_line` to the start of each region that depends on the rest of the file.
+    /// Also returns the first line of the regions that depend on the rest of the file.
     fn find_recorded_regions(
         &mut self,
         recorded_regions: &[(&CheckedMerge, Range<u32>)],
-        undecided_line: &mut usize,
-    ) -> Vec<Region> {
-        let (graph, mut regions) = (self.graph, Vec::new());
+    ) -> (Vec<Region>, usize) {
+        let (graph, mut regions, mut undecided_line) = (self.graph, Vec::new(), usize::MAX);
         for (merge, range) in recorded_regions {
             let lines = self.lines.find_lines(range);
-            if lines.start >= *undecided_line {
+            if lines.start >= undecided_line {
                 continue;
             }
-            let (effects, end_line) =
-                find_nearest_effects(graph, self.edits, self.lines, &lines, merge.sides);
+            let (effects, end_line) = find_nearest_effects(
+                graph,
+                self.edits,
+                self.lines,
+                &lines,
+                (merge.sides, merge.actors.as_deref()),
+            );
             if !self.is_complete && end_line + 1 >= self.lines.get_count() {
-                *undecided_line = lines.start;
+                undecided_line = lines.start;
                 continue;
             }
             // If the merge has deleted all edits of a side as duplicates, the last ones stand for it.
@@ -577,17 +715,23 @@ impl OverlapFinder<'_> {
                     .iter()
                     .any(|span| !span.is_deletion() && is_added(span))
             });
-            let seen_deltas = match merge.sides.joins_deltas(graph, &sides) && !has_added_text {
-                true => &sides[..],
-                false => std::slice::from_ref(&merge.id),
-            };
-            if !sides.is_empty()
-                && !has_common_descendant(graph, seen_deltas, self.resolutions)
-                && !self.is_corrected(seen_deltas, &lines)
-            {
-                regions.push(Region { lines, sides });
+            let record = std::slice::from_ref(&merge.id);
+            let needs_record = has_added_text || !merge.sides.joins_deltas(graph, &sides);
+            let seen_deltas = if needs_record { record } else { &sides };
+            if sides.is_empty() || has_common_descendant(graph, seen_deltas, self.resolutions) {
+                continue;
+            }
+            if !self.is_corrected(seen_deltas, &lines) {
+                let records = Vec::from_iter(needs_record.then_some(merge.id));
+                regions.push(Region {
+                    lines,
+                    sides,
+                    records,
+                });
+            } else if !self.has_adjacent_correction(record, &lines) {
+                self.unseen_regions.push((lines, merge.id));
             }
         }
-        regions
+        (regions, undecided_line)
     }
 }

@@ -2,20 +2,20 @@
 
 use std::ops::Range;
 
-use cdg_graph::{Clock, DeltaId, Graph};
-use cdg_text::Weave;
+use cdg_graph::{ActorId, Clock, DeltaId, Graph};
+use cdg_text::{Ancestor, Weave};
 use rustc_hash::FxHashMap;
 
 use super::edit_map::EditMap;
+use super::lost_text::list_lost_copies;
 use super::overlap_finder::{CheckedMerge, Keystrokes, Overlap, OverlapFinder};
 use super::side_texts::read_ancestor_texts;
 use crate::cache::ChunkPart;
-use crate::index::FileRecord;
+use crate::index::{FileRecord, is_check_record};
 use crate::query::anchors::AnchoredRange;
 use crate::query::copies::{RootIndex, list_crossed_deletions};
 use crate::query::lines::Lines;
 use crate::query::merge_sides::{MergeSides, are_concurrent, has_common_descendant};
-use crate::query::merge_writes::is_check_record;
 use crate::tree::FileState;
 use crate::{Document, Error, FileReader, Result, Source};
 
@@ -23,6 +23,7 @@ use crate::{Document, Error, FileReader, Result, Source};
 /// the factor by which each further scan is longer.
 const INITIAL_PREFIX_LENGTH: u32 = 16;
 const PREFIX_GROWTH_FACTOR: u32 = 8;
+const MAX_LISTED_ACTOR_COUNT: usize = 32;
 
 /// The first overlaps of a file, by offset.
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
@@ -36,6 +37,8 @@ pub(in crate::query) struct FileOverlaps {
 struct ConflictRecords {
     resolutions: Vec<DeltaId>,
     merges: Vec<CheckedMerge>,
+    /// As in [`OverlapFinder`].
+    merges_by_actor: FxHashMap<ActorId, Vec<usize>>,
     /// The edits of the files that merges have replaced by this one.
     replaced_files: RootIndex,
 }
@@ -43,7 +46,7 @@ struct ConflictRecords {
 impl ConflictRecords {
     /// Collects the valid records of `file` in the version `clock`.
     fn collect(graph: &mut Graph, file: &FileRecord, clock: Clock) -> Result<Self> {
-        let mut merges = Vec::new();
+        let (mut merges, mut merges_by_actor) = (Vec::new(), FxHashMap::<_, Vec<_>>::default());
         for (id, record) in file.conflict_records.iter().cloned() {
             let [target, source] = &record.sides;
             let mut tips = target.iter().chain(source.iter());
@@ -55,35 +58,63 @@ impl ConflictRecords {
                     target: graph.get_clock(target)?,
                     source: graph.get_clock(source)?,
                 };
-                merges.push(CheckedMerge { id, record, sides });
+                let mut actors = Vec::new();
+                graph.diff_clocks(
+                    sides.target,
+                    sides.source,
+                    |actor, target_count, source_count| {
+                        actors.push(actor);
+                        if source_count > target_count {
+                            merges_by_actor.entry(actor).or_default().push(merges.len());
+                        }
+                    },
+                );
+                // With many actors, the list would save little, and those of all merges would be quadratic.
+                let actors = (actors.len() <= MAX_LISTED_ACTOR_COUNT).then(|| actors[..].into());
+                merges.push(CheckedMerge {
+                    id,
+                    record,
+                    sides,
+                    actors,
+                });
             }
         }
         let resolutions = file.resolutions.list_writes(graph, clock);
         Ok(Self {
             resolutions: resolutions.iter().map(|(id, ())| *id).collect(),
             merges,
+            merges_by_actor,
             replaced_files: RootIndex::default(),
         })
     }
 }
 
-/// Returns whether `selected` of `lines`, the text at `clock`, are as in the version of one of `sides`.
+/// Returns whether `selected` of `lines`, the text at `clock`, are as in the version of one of `sides`, or `None`
+/// if that depends on the text after `lines`. With `is_complete`, there is none.
 fn equals_side(
     weave: &mut Weave,
-    graph: &Graph,
-    clock: Clock,
-    (lines, selected): (&Lines<'_>, &Range<usize>),
+    (graph, clock): (&Graph, Clock),
+    (lines, is_complete): (&Lines<'_>, bool),
+    selected: &Range<usize>,
     sides: &[DeltaId],
-) -> Result<bool> {
+) -> Result<Option<bool>> {
     let side_clocks = sides.iter().filter_map(|&side| graph.get_delta_clock(side));
-    let (ancestors, range) = (
-        Vec::from_iter([Clock::default()].into_iter().chain(side_clocks)),
-        lines.get_range(selected),
-    );
-    let texts = read_ancestor_texts(weave, graph, clock, range.clone(), &ancestors)?;
-    Ok(texts[1..]
-        .iter()
-        .any(|text| text == lines.get_text(range.clone())))
+    let ancestors = Vec::from_iter([Clock::default()].into_iter().chain(side_clocks));
+    let expected = lines.get_text(lines.get_range(selected));
+    let mut has_side = |selected: &Range<usize>, is_match: &dyn Fn(&str) -> bool| -> Result<bool> {
+        let texts =
+            read_ancestor_texts(weave, graph, clock, lines.get_range(selected), &ancestors)?;
+        Ok(texts[1..].iter().any(|text| is_match(text)))
+    };
+    // In a much edited file, `selected` can be most of it, and already the first line differs.
+    let is_compatible = |text: &str| expected.starts_with(text) || text.starts_with(expected);
+    if selected.len() > 2 && !has_side(&(selected.start..selected.start + 1), &is_compatible)? {
+        return Ok(Some(false));
+    }
+    if !is_complete && selected.end + 1 >= lines.get_count() {
+        return Ok(None);
+    }
+    has_side(selected, &|text| text == expected).map(Some)
 }
 
 impl FileReader<'_> {
@@ -95,8 +126,15 @@ impl FileReader<'_> {
     ) -> Result<Vec<(Range<u32>, [DeltaId; 2])>> {
         let (index, clock, file) = (self.index, self.clock, self.state.entry.file);
         let record = index.files.find_record(file).expect("the file has splices");
-        if index.list_editing_merges(record).next().is_none() {
+        if record.merge_writes.list_editing_records().is_empty() {
             return Ok(Vec::new());
+        }
+        let crossings =
+            list_crossed_deletions(index, (record, self.get_weave()), clock)?.into_iter();
+        let mut pairs =
+            Vec::from_iter(crossings.map(|crossing| (crossing.range, crossing.deletions)));
+        if !record.has_restored_text {
+            return Ok(pairs);
         }
         let roots = RootIndex::read(index, (file, self.get_weave()), [clock, Clock::default()])?;
         let copies = (roots.spans.iter()).filter_map(|span| Some((span, span.merge_edit?)));
@@ -107,12 +145,8 @@ impl FileReader<'_> {
                 .chain(replaced_files.list_removals(span));
             deletions.map(move |(range, deletion)| (range, [copy, deletion]))
         });
-        let crossings = list_crossed_deletions(index, (record, self.get_weave()), clock)?;
-        let mut pairs = Vec::from_iter(
-            crossings
-                .into_iter()
-                .map(|crossing| (crossing.range, crossing.deletions)),
-        );
+        let lost_copies = list_lost_copies(index, (record, self.get_weave()), clock)?.into_iter();
+        pairs.extend(lost_copies.map(|(offset, pair)| (offset..offset, pair)));
         pairs.extend(roots.list_double_copies(&index.graph));
         pairs.extend(matches.filter(|(_, pair)| are_concurrent(&index.graph, *pair)));
         Ok(pairs)
@@ -124,6 +158,7 @@ impl FileReader<'_> {
         ConflictRecords {
             resolutions,
             merges,
+            merges_by_actor,
             replaced_files,
         }: &ConflictRecords,
         keystrokes: &Keystrokes,
@@ -131,6 +166,7 @@ impl FileReader<'_> {
         limit: usize,
     ) -> Result<FileOverlaps> {
         let (graph, clock, length) = (&self.index.graph, self.clock, self.get_length()?);
+        let record = self.index.files.find_record(self.state.entry.file);
         let merge_races = self.list_merge_races(replaced_files)?;
         let (weave, mut region_merges, mut anchors) = (self.get_weave(), Vec::new(), Vec::new());
         for merge in merges
@@ -157,7 +193,7 @@ impl FileReader<'_> {
                 text.truncate(text.rfind('\n').map_or(0, |index| index + 1));
             }
             let lines = &Lines::new(&text);
-            let mut edits = EditMap::build(weave, graph, clock, lines)?;
+            let mut edits = EditMap::build(weave, graph, (clock, &Ancestor::default()), lines)?;
             edits.locate_deleted_breaks(weave)?;
             let mut finder = OverlapFinder {
                 graph,
@@ -166,20 +202,31 @@ impl FileReader<'_> {
                 edits: &edits,
                 resolutions,
                 merges,
-                merges_by_actor: FxHashMap::default(),
+                merges_by_actor,
+                is_merge_edit: &|id| {
+                    record.is_some_and(|record| record.is_merge_write(graph, clock, id))
+                },
+                unseen_regions: Vec::new(),
                 shared_counts: FxHashMap::default(),
                 keystrokes,
                 missing_keystrokes,
             };
             let mut overlaps = Vec::new();
-            for overlap in finder.find_overlaps(&recorded_regions, &merge_races) {
+            for (overlap, widened) in finder.find_overlaps(&recorded_regions, &merge_races) {
                 // Restoring a line that one side has deleted is an edit beside the region.
-                match finder.widen_to_corrections(&overlap) {
-                    Some(widened) if !is_complete && widened.end + 1 >= lines.get_count() => break,
-                    Some(widened)
-                        if equals_side(weave, graph, clock, (lines, &widened), &overlap.sides)? => {
-                    }
-                    _ => overlaps.push(overlap),
+                let is_restored = widened.map(|widened| {
+                    equals_side(
+                        weave,
+                        (graph, clock),
+                        (lines, is_complete),
+                        &widened,
+                        &overlap.sides,
+                    )
+                });
+                match is_restored.transpose()?.unwrap_or(Some(false)) {
+                    None => break,
+                    Some(true) => {}
+                    Some(false) => overlaps.push(overlap),
                 }
             }
             if is_complete || overlaps.len() >= limit {
@@ -222,7 +269,7 @@ impl<S: Source> Document<S> {
             let replacements = self.index.list_replacements(file.id, clock);
             let replaced_files =
                 Vec::from_iter(replacements.iter().map(|(_, replaced)| replaced.id));
-            if self.index.list_editing_merges(file).next().is_some() {
+            if !file.merge_writes.list_editing_records().is_empty() {
                 self.add_root_edits(
                     &mut file_records.replaced_files,
                     replaced_files,

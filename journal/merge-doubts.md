@@ -1,0 +1,56 @@
+# What a merge may conclude from its base
+
+## Problem
+
+[Revivals](revival.md) left 5 violations in 100,000 random histories. The guess was that the rest needed one file ID for a recreated file, and a base from recorded deltas.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A recreated file takes the ID of the removed one | Rejected on paper. An unrelated new file would get the concurrent edits of the old one, and released histories keep two IDs. |
+| Any file with several IDs, or a base with several tips, is a conflict | Rejected on paper. Each second merge of a worktree would conflict. |
+| Run the fuzzer's ledger in the engine | Rejected on paper. It needs unique words and a file's whole history, at each version that is listed. |
+| Related files share their evidence, and a base decides only what recorded deltas support | Chosen |
+
+The guess was half right. Of the first 27 real violations that were read, 12 had a recreated file, and 10 came after a sync of concurrent decisions, where no base is involved.
+
+## Invariants
+
+| Invariant | What broke it | Seeds |
+| --- | --- | --- |
+| Files that merges have replaced by each other have one history | The deletions and git's writes of a replaced file were lost if the base showed both files | 5087227, 6128920, 8072572 |
+| A base makes a line a deletion only if a user has seen that line | A user recreated a file without a line that only the other side had | 6157039 |
+| Old text is no insertion | Git had deleted a line from the base. An edit of it then met no deletion, or no other edit. | 5063222, 6113700, 6243062 |
+| What git changed to start a branch is never merged | The base was absent, or was replaced by a version without that change | 6004163, 8071867, 8127247 |
+| A git write undoes only its ancestors | Concurrent stashes were read as one sequence | 7209720 |
+| A merge turns no removal into deletions of lines, and revives no user's deletion | Both files stayed; the removed file stayed; a merge had carried out the removal | 6197559, 8259541, 9002571 |
+| A file is replaced only by one that stays, and an undecided removal overrules nothing | | 6032184, 7061682 |
+| A merge's path overrules no decision of the other side | Both sides had merged one rename differently; a user had accepted a path | 7108025, 7205705 |
+| A conflict ends only by a user who has seen it | The edit lacked the record, the revived text, or a deletion that joined two regions; a clean check hid the pair; a merge deleted one copy | 6010287, 6069041, 6035749, 8012641, 8258798, 6292562 |
+| Equal deletions stand for each other only if they delete the same characters | One also deleted git's copy, which a third user had edited | 6294805 |
+| Concurrent merges leave a copy, or a conflict | Each deleted another copy that git had restored | 7041532 |
+
+## Changes of the ledger
+
+All are model-labelled, and await a review by someone who did not write them.
+
+| Change | Seed | Reason |
+| --- | --- | --- |
+| Creating another file is no write of this file's mode or path | 5003500 | The ledger compared the number of all files |
+| Replacing a file counts as its removal (`RemoveUnseen`) | 5012874 | One user deleted the line from the copy, and both removed the original |
+| `AcceptCopies`: ending a conflict that shows a word twice accepts both copies, also as adjacent lines. Each concurrent deletion deletes one. | 5035942, 6055885 | The ledger had that rule only for equal lines |
+| A deletion is not certain if git hides the word and a side of the conflict has it twice | 6035542 | The user deleted one of two insertions that no merge had united |
+| A file's creation after a removal may keep its values | 6058708 | The only file left had the path that its user gave it |
+| A word may vanish if the sides have it in different files at different paths, and users removed both | 6171683, 6239616 | Git does the same |
+| Deleting one of two copies in a file is `DeleteRepetition` beside a second file too | 8264590 | The existing allowance, which a path collision had switched off |
+
+## Results
+
+Each range was new, and was run before the fixes that it led to. The fixes were not measured separately.
+
+| Seeds from | Histories | Violations | Of those, errors of the ledger |
+| --- | --- | --- | --- |
+| 6,000,000, with the first three changes of the ledger | 300,000 | 18 | 5 |
+| 7,000,000 | 300,000 | 6 | 0 |
+| 8,000,000 | 300,000 | 8 | 1 |
