@@ -46,6 +46,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [A log of delta ranges, read and rewritten by jobs](delta-ranges.md)
 - [Which versions replicas compare](divergence-detection.md)
 - [Storm fan-out: who merges](fan-out.md)
+- [Pacing and the fleet's tail](fleet-pacing.md)
 - [Fleet traffic: CPU for each upload, failover and scale-out](fleet.md)
 - [Any node as an entry point](forwarding.md)
 - [The cost of a live upload](live-upload-cost.md)
@@ -53,6 +54,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Recovery on slow disks](overload.md)
 - [Probes instead of timeouts](probes.md)
 - [Round trips and slow links](slow-links.md)
+- [Acknowledgements in the storm](storm-acknowledgements.md)
 - [One admission controller and one download scheduler](storm-admission.md)
 - [Storm downloads: who sends, and how much at once](storm-downloads.md)
 - [What a storm's merge costs one replica](storm-merge-cost.md)
