@@ -121,6 +121,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Quarantine instead of guessing which text is secret](quarantine.md)
 - [Delivering a redaction before its placeholders](redaction-order.md)
 - [Sandboxes: delegated tokens and launched commands](sandboxes.md)
+- [More agents, and each message's model](agent-adapters.md)
 - [Sign-on and the audit log](sign-on-and-audit.md)
 - [Searching a project on the nodes](redaction-scan.md)
 - [Finding what to redact](redaction-search.md)

@@ -4,6 +4,8 @@
 import argparse
 import contextlib
 import copy
+import dataclasses
+import functools
 import json
 import socket
 import subprocess
@@ -15,10 +17,38 @@ from collections.abc import Callable
 from pathlib import Path
 
 from scripted_model import Json, Reply, ScriptedModel, ToolCall
-from workspace import Programs, Workspace, wait_until
+from workspace import MODELS, Programs, Workspace, wait_until
 
 RATE_PATCH = "*** Begin Patch\n*** Update File: tax.py\n@@\n-RATE = 7\n+RATE = 9\n*** End Patch\n"
 SCRIPTED_PATCH = ToolCall("exec", f"await tools.apply_patch({json.dumps(RATE_PATCH)})")
+# The name and the parameters of each agent's tools.
+TOOLS = {
+    "copilot": {
+        "edit": "edit path old_str new_str",
+        "write": "create path file_text",
+        "shell": "bash command",
+        "task": "task prompt",
+    },
+    "gemini": {
+        "edit": "replace file_path old_string new_string",
+        "write": "write_file file_path content",
+        "shell": "run_shell_command command",
+        "task": "invoke_agent prompt",
+    },
+    "opencode": {
+        "edit": "edit filePath oldString newString",
+        "write": "write filePath content",
+        "shell": "bash command",
+        "task": "task prompt",
+    },
+}
+OTHER_ARGUMENTS = {
+    ("copilot", "shell"): {"description": "run"},
+    ("copilot", "task"): {"agent_type": "general-purpose", "name": "task", "description": "task"},
+    ("gemini", "edit"): {"instruction": "edit"},
+    ("gemini", "task"): {"agent_name": "generalist"},
+    ("opencode", "task"): {"subagent_type": "general", "description": "task"},
+}
 
 
 def create_write(path: str) -> ToolCall:
@@ -43,6 +73,8 @@ def check_claude_edits_survive_git(workspace: Workspace) -> None:
     )
     workspace.assert_link("tax.py:1:8", "exact", "Edit", "Two changes.", prompt)
     workspace.assert_link("notes.md:1:1", "exact", "Write", "Two changes.", prompt)
+    model = json.loads(workspace.model.requests[-1])["model"]
+    workspace.assert_author("notes.md:1:1", "claude", model)
     workspace.assert_link("tax.py:2:1", "inferred", "echo LIMIT", "One more.", prompt)
 
 
@@ -90,6 +122,7 @@ def check_codex_commands(workspace: Workspace) -> None:
     prompt = workspace.run_codex(*replies, model="gpt-5.5")
     workspace.assert_link("tax.py:1:8", "exact", "apply_patch", "A patch in a command.", prompt)
     workspace.assert_link("tax.py:2:1", "inferred", "echo LIMIT", "A failing command.", prompt)
+    workspace.assert_author("tax.py:1:8", "codex", "gpt-5.5")
     assert (workspace.root / "keys.local").read_text() == "swordfish\n"
     assert workspace.list_roles("swordfish") == []
 
@@ -101,6 +134,57 @@ def check_codex_subagent(workspace: Workspace) -> None:
     prompt = workspace.run_codex(Reply("Splitting up.", (spawn,)), Reply("Waiting.", (wait,)))
     texts = ["apply_patch", "Mine.", task, "Splitting up.", prompt]
     workspace.assert_link("tax.py:1:8", "exact", *texts)
+
+
+def create_call(workspace: Workspace, agent: str, kind: str, *values: str) -> ToolCall:
+    """`values` are those of the parameters of the agent's tool of that `kind`."""
+    name, *parameters = TOOLS[agent][kind].split()
+    if kind in ["edit", "write"]:
+        values = (str(workspace.root / values[0]), *values[1:])
+    arguments: Json = dict(zip(parameters, values, strict=True))
+    return ToolCall(name, arguments | OTHER_ARGUMENTS.get((agent, kind), {}))
+
+
+def check_calls(workspace: Workspace, agent: str) -> None:
+    create = functools.partial(create_call, workspace, agent)
+    command = create("shell", "echo LIMIT >> tax.py; false")
+    task = workspace.model.add_script(Reply("Mine.", (create("write", "task.md", "task\n"),)))
+    prompt = workspace.run_agent(
+        agent,
+        Reply("Two.", (create("edit", "tax.py", "7", "9"), create("write", "notes.md", "new\n"))),
+        Reply("A failure.", (create("edit", "tax.py", "absent", "unwritten"),)),
+        Reply("A command.", (command,)),
+        Reply("A secret.", (create("write", "keys.local", "swordfish\n"),)),
+        Reply("Splitting up.", (create("task", task),)),
+        Reply("The final reply."),
+    )
+    second_prompt = workspace.run_agent(agent, Reply("The same command.", (command,)))
+    workspace.assert_link("tax.py:1:8", "exact", "new_string: 9", prompt)
+    workspace.assert_link("notes.md:1:1", "exact", "notes.md", prompt)
+    workspace.assert_link("tax.py:2:1", "inferred", "echo LIMIT", prompt)
+    workspace.assert_link("tax.py:3:1", "inferred", "echo LIMIT", second_prompt)
+    # The hooks of Gemini CLI do not name a subagent.
+    task_texts = [] if agent == "gemini" else [task, task]
+    workspace.assert_link("task.md:1:1", "exact", "task.md", *task_texts, prompt)
+    # Those of Copilot CLI have neither the model nor the reply.
+    has_replies = agent != "copilot"
+    workspace.assert_author("tax.py:1:8", agent, MODELS[agent] if has_replies else None)
+    assert workspace.list_roles(prompt) == ["user"]
+    assert workspace.list_roles("The final reply.") == ["assistant"] * has_replies
+    assert (workspace.root / "keys.local").read_text() == "swordfish\n"
+    assert workspace.list_roles("swordfish") == []
+
+
+def check_copilot_calls(workspace: Workspace) -> None:
+    check_calls(workspace, "copilot")
+
+
+def check_gemini_calls(workspace: Workspace) -> None:
+    check_calls(workspace, "gemini")
+
+
+def check_opencode_calls(workspace: Workspace) -> None:
+    check_calls(workspace, "opencode")
 
 
 def check_holds_reach_the_model(workspace: Workspace) -> None:
@@ -125,11 +209,12 @@ def check_holds_reach_the_model(workspace: Workspace) -> None:
     agent_runs: list[Callable[[], object]] = [
         lambda: workspace.run_claude(create_shell_reply("A command.", command)),
         lambda: workspace.run_codex(Reply("Nothing.")),
+        *(functools.partial(workspace.run_agent, agent, Reply("Nothing.")) for agent in MODELS),
     ]
     for run_agent in agent_runs:
         workspace.model.requests.clear()
         run_agent()
-        assert any("cdg resolve tax.py" in request for request in workspace.model.requests)
+        assert "cdg resolve tax.py" in "".join(workspace.model.requests), run_agent
 
 
 def check_login_and_enable(workspace: Workspace) -> None:
@@ -139,6 +224,10 @@ def check_login_and_enable(workspace: Workspace) -> None:
         workspace.run_cdg("enable", "--project=shop", "--idle-timeout=2")
         claude_prompt = workspace.run_claude(Reply("Notes.", (create_write("notes.md"),)))
         codex_prompt = workspace.run_codex(Reply("A patch.", (SCRIPTED_PATCH,)))
+        prompts = {}
+        for agent in MODELS:
+            call = create_call(workspace, agent, "write", f"{agent}.md", f"The notes of {agent}\n")
+            prompts[agent] = workspace.run_agent(agent, Reply("Notes.", (call,)))
         workspace.run_program("sh", "-c", "git add -A && git commit -qm work && git clone . ../new")
         clone = copy.copy(workspace)
         clone.root = workspace.root.with_name("new")
@@ -155,6 +244,9 @@ def check_login_and_enable(workspace: Workspace) -> None:
         clone.assert_link(locations[0], "exact", "Write", "Notes.", claude_prompt)
         clone.assert_link(locations[1], "exact", "apply_patch", "A patch.", codex_prompt)
         assert len({blame["thread"] for blame in list_blames()}) == 2
+        wait_until(lambda: clone.run_cdg("blame", "opencode.md:1:1").get("certainty") == "exact")
+        for agent, prompt in prompts.items():
+            clone.assert_link(f"{agent}.md:1:1", "exact", f"{agent}.md", prompt)
 
 
 SCENARIOS = [
@@ -164,6 +256,9 @@ SCENARIOS = [
     check_codex_scripts,
     check_codex_commands,
     check_codex_subagent,
+    check_copilot_calls,
+    check_gemini_calls,
+    check_opencode_calls,
     check_holds_reach_the_model,
     check_login_and_enable,
 ]
@@ -187,14 +282,15 @@ def run_scenario(programs: Programs, check: Callable[[Workspace], None], has_wat
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for option in ["--cdg", "--claude", "--codex"]:
-        parser.add_argument(option, required=True, metavar="PATH")
+    program_names = [field.name for field in dataclasses.fields(Programs)]
+    for name in program_names:
+        parser.add_argument(f"--{name}", required=True, metavar="PATH")
     parser.add_argument("names", nargs="*", default=[""], help="substrings of scenario names")
     arguments = parser.parse_args()
     if len(socket.if_nameindex()) != 1:
         sys.exit("the agents must run in a network namespace that has only a loopback interface")
     subprocess.run(["ip", "link", "set", "dev", "lo", "up"], check=True)
-    programs = Programs(arguments.cdg, arguments.claude, arguments.codex)
+    programs = Programs(*(getattr(arguments, name) for name in program_names))
     checks = [check for check in SCENARIOS if any(map(check.__name__.count, arguments.names))]
     runs = [(check, has_watcher) for check in checks for has_watcher in [False, True]]
     # That scenario's hooks start the watcher.

@@ -1,4 +1,4 @@
-"""A git checkout, and a home directory that points both agents at one model."""
+"""A git checkout, and a home directory that points all agents at one model."""
 
 import contextlib
 import json
@@ -11,6 +11,7 @@ from pathlib import Path
 from scripted_model import Json, Reply, ScriptedModel
 
 TIMEOUT_SECONDS = 300
+MODELS = {"copilot": "claude-sonnet-4.5", "gemini": "gemini-2.5-pro", "opencode": "scripted"}
 CODEX_CONFIG = """
 approval_policy = "never"
 sandbox_mode = "workspace-write"
@@ -32,6 +33,10 @@ class Programs:
     cdg: str
     claude: str
     codex: str
+    copilot: str
+    gemini: str
+    opencode: str
+    node: str
 
 
 class Workspace:
@@ -49,9 +54,27 @@ class Workspace:
             "ANTHROPIC_BASE_URL": url,
             "ANTHROPIC_API_KEY": "unused",
             "CLAUDE_CODE_DISABLE_NONESSENTIAL_TRAFFIC": "1",
+            "COPILOT_PROVIDER_BASE_URL": url,
+            "COPILOT_PROVIDER_TYPE": "anthropic",
+            "COPILOT_PROVIDER_API_KEY": "unused",
+            "COPILOT_OFFLINE": "true",
+            "COPILOT_ALLOW_ALL": "true",
+            "GOOGLE_GEMINI_BASE_URL": url,
+            "GEMINI_API_KEY": "unused",
+            "GEMINI_CLI_TRUST_WORKSPACE": "true",
+            "OPENCODE_DISABLE_MODELS_FETCH": "1",
+            "OPENCODE_DISABLE_AUTOUPDATE": "1",
+            # OpenCode otherwise retries for a minute to install its optional plugin types.
+            "npm_config_offline": "true",
         }
-        for name in ["shop", "tmp", ".codex"]:
-            (home / name).mkdir()
+        for name in ["shop", "tmp", ".codex", ".copilot", ".gemini", ".config/opencode"]:
+            (home / name).mkdir(parents=True)
+        gemini_config = {"security": {"auth": {"selectedType": "gemini-api-key"}}}
+        (home / ".gemini/settings.json").write_text(json.dumps(gemini_config))
+        options = {"baseURL": f"{url}/v1", "apiKey": "unused"}
+        provider = {"anthropic": {"options": options, "models": {MODELS["opencode"]: {}}}}
+        opencode_config = {"provider": provider, "permission": "allow"}
+        (home / ".config/opencode/opencode.json").write_text(json.dumps(opencode_config))
         (home / ".codex/config.toml").write_text(CODEX_CONFIG.format(url=url, root=self.root))
         (home / ".gitconfig").write_text("[user]\nname = Joelle\nemail = joelle@example.com\n")
         (self.root / "tax.py").write_text("RATE = 7\n")
@@ -111,6 +134,21 @@ class Workspace:
         options = ["--dangerously-bypass-hook-trust", *([f"--model={model}"] if model else [])]
         self.run_program(self.programs.codex, "exec", *options, prompt)
         return prompt
+
+    def run_agent(self, agent: str, *replies: Reply) -> str:
+        """Runs one of the agents of `MODELS`, and returns the prompt."""
+        prompt, programs, model = self.model.add_script(*replies), self.programs, MODELS[agent]
+        commands = {
+            "copilot": [programs.copilot, "--allow-all-tools", f"--model={model}", "-p"],
+            "gemini": [programs.node, programs.gemini, "--yolo", f"--model={model}", "-p"],
+            "opencode": [programs.opencode, "run", f"--model=anthropic/{model}"],
+        }
+        self.run_program(*commands[agent], prompt)
+        return prompt
+
+    def assert_author(self, location: str, author: str, model: str | None) -> None:
+        blame = self.run_cdg("blame", location)
+        assert (blame["author"], blame["messages"][0].get("model")) == (author, model), blame
 
     def assert_link(self, location: str, certainty: str, *expected_texts: str) -> None:
         """`expected_texts` has a substring of each message, from the cause to the prompt."""

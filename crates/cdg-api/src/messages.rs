@@ -22,6 +22,8 @@ pub struct MessageView {
     #[serde(flatten)]
     pub authorship: Authorship,
     pub time: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub model: Option<String>,
 }
 
 impl From<MessageRecord> for MessageView {
@@ -32,6 +34,7 @@ impl From<MessageRecord> for MessageView {
             parent: record.parent,
             authorship: record.get_authorship(),
             time: record.time,
+            model: None,
             text: record.text + if record.truncated { " [truncated]" } else { "" },
         }
     }
@@ -63,7 +66,7 @@ impl MessageView {
     }
 
     pub(crate) fn new(
-        document: &Document,
+        document: &mut Document,
         inputs: &PendingInputs,
         mut message: Message,
     ) -> Result<Self> {
@@ -86,6 +89,7 @@ impl MessageView {
             parent,
             authorship,
             time,
+            model: document.find_message_model(message)?,
         })
     }
 

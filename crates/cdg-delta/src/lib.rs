@@ -53,7 +53,10 @@ pub use redaction::{
     REDACTION_PLACEHOLDER, convert_to_byte_ranges, list_redacted_parts, redact_blob,
 };
 pub use revival::Revival;
-pub use run::{BASE_FORMAT, FileMode, LATEST_FORMAT, MAIN_BRANCH, Operation, Role, Run, RunHeader};
+pub use run::{
+    BASE_FORMAT, FileMode, LATEST_FORMAT, MAIN_BRANCH, MODEL_AUTHOR_PREFIX, Operation, Role, Run,
+    RunHeader,
+};
 pub use series::{RunSeries, SeriesKind, SeriesTable};
 pub use stream::{StreamDecoder, StreamEncoder};
 pub use transcript::TranscriptDigest;

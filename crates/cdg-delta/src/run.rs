@@ -16,6 +16,8 @@ use crate::{
 
 /// The branch that exists in every thread.
 pub const MAIN_BRANCH: &str = "main";
+/// Starts the author of an [`Operation::SetMessageParent`] that names the model of its message.
+pub const MODEL_AUTHOR_PREFIX: &str = "model:";
 /// The format that every release from 0.3 on decodes.
 pub const BASE_FORMAT: u8 = 3;
 /// The latest format that this program decodes. It adds [`Operation::Revive`].

@@ -75,6 +75,8 @@ pub enum Error {
     },
     #[error("cannot update {path:?}: {reason}")]
     InvalidSettings { path: PathBuf, reason: &'static str },
+    #[error("the hook payload is invalid: {0}")]
+    InvalidHookEvent(String),
     #[error("cannot access the capture database")]
     Database(#[from] rusqlite::Error),
     #[error("the capture database has format version {0}, which needs a later release of cdg")]

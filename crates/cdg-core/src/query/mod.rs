@@ -22,6 +22,7 @@ mod merge_plan;
 mod merge_sides;
 mod merge_writes;
 mod message_edits;
+mod models;
 mod path_merge;
 mod redaction;
 mod removed_files;

@@ -294,6 +294,21 @@ impl<'a, S: Source> Transaction<'a, S> {
         Ok(())
     }
 
+    /// Records that `model` wrote `message`, whose current parent is `parent`. A long name is cut.
+    pub fn set_message_model(
+        &mut self,
+        message: DeltaId,
+        parent: DeltaId,
+        model: &str,
+    ) -> Result<()> {
+        let name = format!("{}{model}", cdg_delta::MODEL_AUTHOR_PREFIX);
+        let name = &name[..name.floor_char_boundary(cdg_delta::limits::MAX_NAME_BYTES)];
+        let author = std::mem::replace(&mut self.author, name.into());
+        let result = self.set_message_parent(message, parent, Certainty::Exact);
+        self.author = author;
+        result
+    }
+
     /// Records a change that git made, which the message `parent` may have led to. Without a
     /// parent, the returned ID is a cause of its own; with one, it stands for that parent.
     pub fn add_git_record(

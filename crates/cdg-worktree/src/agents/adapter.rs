@@ -3,7 +3,13 @@
 use std::path::Path;
 use std::time::SystemTime;
 
+use serde_json::Value;
+
+use super::neutral::NeutralEvent;
 use super::records::Record;
+
+/// Returns `None` for an event that is not recorded.
+pub type PayloadConverter = fn(Value) -> serde_json::Result<Option<NeutralEvent>>;
 
 pub trait AgentAdapter: Sync {
     /// Returns the argument of `cdg hook`, which is also the author of the agent's work.
@@ -14,46 +20,74 @@ pub trait AgentAdapter: Sync {
 
     fn get_behavior(&self) -> &'static Behavior;
 
-    /// Returns whether the agent's hook payloads can have a top-level field `name`, beyond the common ones.
-    fn has_payload_field(&self, name: &str) -> bool;
+    /// Returns `None` if the agent sends payloads in the format of Claude Code.
+    fn get_payload_converter(&self) -> Option<PayloadConverter> {
+        None
+    }
 
-    /// Returns whether one of the agent's tools can have `name`.
-    fn has_tool_name(&self, name: &str) -> bool;
+    /// Converts a hook's output from the format of Claude Code.
+    fn convert_output(&self, output: Value) -> Value {
+        output
+    }
 
-    /// Parses a `line` of a transcript, whose field `type` is `kind`. Returns `None` if it is malformed.
-    fn parse_record(&self, kind: &str, line: &[u8]) -> Option<Record>;
+    /// Returns whether the agent's hook payloads can have a top-level field with this name, beyond the common ones.
+    fn has_payload_field(&self, _name: &str) -> bool {
+        false
+    }
+
+    /// Returns whether one of the agent's tools can have this name.
+    fn has_tool_name(&self, _name: &str) -> bool {
+        true
+    }
+
+    /// Parses a line of a transcript, given its field `type`. Returns `None` if it is malformed.
+    fn parse_record(&self, _kind: &str, _line: &[u8]) -> Option<Record> {
+        Some(Record::Skipped)
+    }
 
     /// Returns the ID of the latest main conversation after `start_time` in the checkout at `root`.
     /// `is_in_checkout` says whether a directory belongs to that checkout.
     fn find_last_session(
         &self,
-        transcript_directory: &Path,
-        root: &Path,
-        start_time: SystemTime,
-        is_in_checkout: &dyn Fn(&Path) -> bool,
-    ) -> Option<String>;
+        _transcript_directory: &Path,
+        _root: &Path,
+        _start_time: SystemTime,
+        _is_in_checkout: &dyn Fn(&Path) -> bool,
+    ) -> Option<String> {
+        None
+    }
 }
 
 /// Where an agent keeps its files, and which hooks it needs.
 pub struct Installation {
     /// Relative to the project's root.
     pub project_settings_path: &'static str,
-    /// The environment variable that replaces `user_directory_name`.
-    pub user_directory_variable: &'static str,
+    /// The environment variable that replaces `user_directory_name`, and the path that follows its value.
+    pub user_directory_variable: (&'static str, &'static str),
     /// In the home directory.
     pub user_directory_name: &'static str,
     pub user_settings_name: &'static str,
     pub transcript_directory_name: &'static str,
     /// Where the agent creates git worktrees, relative to the project's root.
     pub worktree_directory: Option<&'static str>,
-    /// The hook event that it needs beyond the common ones.
-    pub extra_event: &'static str,
+    pub hook_format: HookFormat,
+    /// Whether its hooks are installed by default only if its user directory exists.
+    pub is_optional: bool,
     /// The events that an earlier release of cdg installed, and that must be removed.
     pub unsupported_events: &'static [&'static str],
     /// What the user must do after the hooks are installed.
     pub activation_advice: Option<&'static str>,
     /// What the user should check if the hooks do not run.
     pub missing_hook_advice: &'static str,
+}
+
+#[derive(Clone, Copy)]
+pub enum HookFormat {
+    /// Handlers in a JSON file with the user's other settings. Each event has the value of its `timeout`.
+    Settings(&'static [(&'static str, u32)]),
+    /// A file that belongs to cdg. The function returns its text for a shell command, with which a
+    /// JSON string in that text must start.
+    OwnFile(fn(&str) -> String),
 }
 
 /// How a hook learns the directory in which its conversation started.
@@ -83,6 +117,17 @@ pub struct Behavior {
 }
 
 impl Behavior {
+    /// That of an agent whose hooks are converted to neutral events.
+    pub const NEUTRAL: Self = Self {
+        project_source: ProjectSource::CurrentDirectory,
+        continued_end_reasons: &[],
+        queues_prompts: false,
+        has_internal_subagents: false,
+        has_independent_subagents: false,
+        serializes_writing_calls: false,
+        detaches_commands: false,
+    };
+
     /// Returns whether the ID of a task or a subagent stays valid in a later session.
     pub fn continues_tasks(&self) -> bool {
         !self.continued_end_reasons.is_empty()

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::adapter::{AgentAdapter, Behavior, Installation, ProjectSource};
+use super::adapter::{AgentAdapter, Behavior, HookFormat, Installation, ProjectSource};
 use super::notification::parse_notification;
 use super::records::{
     Object, Record, create_prompt, join_text, parse_blocks, parse_field, parse_time_ms,
@@ -28,12 +28,22 @@ impl AgentAdapter for Claude {
     fn get_installation(&self) -> Option<&'static Installation> {
         Some(&Installation {
             project_settings_path: ".claude/settings.local.json",
-            user_directory_variable: "CLAUDE_CONFIG_DIR",
+            user_directory_variable: ("CLAUDE_CONFIG_DIR", ""),
             user_directory_name: ".claude",
             user_settings_name: "settings.json",
             transcript_directory_name: "projects",
             worktree_directory: Some(".claude/worktrees"),
-            extra_event: "PostToolUseFailure",
+            hook_format: HookFormat::Settings(&[
+                ("UserPromptSubmit", 30),
+                ("PreToolUse", 30),
+                ("PostToolUse", 30),
+                ("SubagentStart", 30),
+                ("SubagentStop", 30),
+                ("Stop", 30),
+                ("SessionEnd", 3),
+                ("PostToolUseFailure", 30),
+            ]),
+            is_optional: false,
             // Before 2.1.101, an unknown event makes it skip a whole settings file, with its deny rules.
             unsupported_events: &["Interrupt", "StopFailure"],
             activation_advice: None,
@@ -103,6 +113,8 @@ fn parse_message(record: &Object<'_>) -> Option<Record> {
         let calls = calls.filter_map(|block| block.id.clone()).collect();
         Record::Output {
             response: message.id,
+            // Claude Code writes its own errors with the model `<synthetic>`.
+            model: parse_field::<String>(message.model).filter(|name| !name.starts_with('<')),
             text: join_text(blocks),
             calls,
             time_ms: None,

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::SystemTime;
 
-use super::adapter::{AgentAdapter, Behavior, Installation, ProjectSource};
+use super::adapter::{AgentAdapter, Behavior, HookFormat, Installation, ProjectSource};
 use super::records::{
     Object, Record, create_prompt, join_text, parse_blocks, parse_field, parse_time_ms,
 };
@@ -20,12 +20,23 @@ impl AgentAdapter for Codex {
     fn get_installation(&self) -> Option<&'static Installation> {
         Some(&Installation {
             project_settings_path: ".codex/hooks.json",
-            user_directory_variable: "CODEX_HOME",
+            user_directory_variable: ("CODEX_HOME", ""),
             user_directory_name: ".codex",
             user_settings_name: "hooks.json",
             transcript_directory_name: "sessions",
             worktree_directory: None,
-            extra_event: "Interrupt",
+            // Codex allows the last two events at most 3 s.
+            hook_format: HookFormat::Settings(&[
+                ("UserPromptSubmit", 30),
+                ("PreToolUse", 30),
+                ("PostToolUse", 30),
+                ("SubagentStart", 30),
+                ("SubagentStop", 30),
+                ("Stop", 30),
+                ("SessionEnd", 3),
+                ("Interrupt", 3),
+            ]),
+            is_optional: false,
             unsupported_events: &[],
             activation_advice: Some(
                 "Codex skips the hooks until you trust them with its /hooks command.",
@@ -48,10 +59,6 @@ impl AgentAdapter for Codex {
 
     fn has_payload_field(&self, name: &str) -> bool {
         name == "trigger"
-    }
-
-    fn has_tool_name(&self, _name: &str) -> bool {
-        true
     }
 
     fn parse_record(&self, kind: &str, line: &[u8]) -> Option<Record> {
@@ -90,6 +97,7 @@ fn parse_item(record: &Object<'_>) -> Option<Record> {
     }
     let create_output = |text, call: Option<String>| Record::Output {
         response: None,
+        model: None,
         text,
         calls: Vec::from_iter(call),
         time_ms: parse_time_ms(record),

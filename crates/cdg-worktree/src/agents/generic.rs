@@ -1,10 +1,9 @@
-//! A program that reports its own events, and has neither settings nor a transcript that cdg knows.
+//! A program that reports its own events in the neutral format.
 
-use std::path::Path;
-use std::time::SystemTime;
+use serde_json::Value;
 
-use super::adapter::{AgentAdapter, Behavior, Installation, ProjectSource};
-use super::records::Record;
+use super::adapter::{AgentAdapter, Behavior, Installation, PayloadConverter};
+use super::neutral;
 
 pub struct Generic;
 
@@ -18,36 +17,14 @@ impl AgentAdapter for Generic {
     }
 
     fn get_behavior(&self) -> &'static Behavior {
-        &Behavior {
-            project_source: ProjectSource::CurrentDirectory,
-            continued_end_reasons: &[],
-            queues_prompts: false,
-            has_internal_subagents: false,
-            has_independent_subagents: false,
-            serializes_writing_calls: false,
-            detaches_commands: false,
-        }
+        &Behavior::NEUTRAL
     }
 
-    fn has_payload_field(&self, _name: &str) -> bool {
-        false
+    fn get_payload_converter(&self) -> Option<PayloadConverter> {
+        Some(|payload| serde_json::from_value(payload).map(Some))
     }
 
-    fn has_tool_name(&self, _name: &str) -> bool {
-        true
-    }
-
-    fn parse_record(&self, _kind: &str, _line: &[u8]) -> Option<Record> {
-        Some(Record::Skipped)
-    }
-
-    fn find_last_session(
-        &self,
-        _: &Path,
-        _: &Path,
-        _: SystemTime,
-        _: &dyn Fn(&Path) -> bool,
-    ) -> Option<String> {
-        None
+    fn convert_output(&self, output: Value) -> Value {
+        neutral::convert_output(&output)
     }
 }

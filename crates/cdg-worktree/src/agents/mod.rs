@@ -4,8 +4,12 @@
 mod adapter;
 mod claude;
 mod codex;
+mod copilot;
+mod gemini;
 mod generic;
+pub(crate) mod neutral;
 pub(crate) mod notification;
+mod opencode;
 pub(crate) mod records;
 mod transcript_files;
 
@@ -14,7 +18,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
-pub use adapter::{AgentAdapter, Behavior, Installation, ProjectSource};
+pub use adapter::{AgentAdapter, Behavior, HookFormat, Installation, ProjectSource};
+pub(crate) use copilot::COPILOT_VARIABLE;
 
 /// The author of the work of another program that runs the hooks of an [`Agent`].
 pub const UNKNOWN_AGENT_NAME: &str = "unknown-agent";
@@ -24,17 +29,37 @@ pub const UNKNOWN_AGENT_NAME: &str = "unknown-agent";
 pub enum Agent {
     Claude,
     Codex,
+    Copilot,
+    Gemini,
+    OpenCode,
     Generic,
 }
 
 impl Agent {
     /// The agents whose hooks cdg installs.
-    pub const ALL: [Self; 2] = [Self::Claude, Self::Codex];
+    pub const ALL: [Self; 5] = [
+        Self::Claude,
+        Self::Codex,
+        Self::Copilot,
+        Self::Gemini,
+        Self::OpenCode,
+    ];
+
+    /// Lists the agents whose hooks are installed by default for this user.
+    pub fn list_defaults() -> impl Iterator<Item = Self> {
+        Self::ALL.into_iter().filter(|agent| {
+            !agent.get_installation().is_optional
+                || agent.get_user_directory().is_ok_and(|path| path.exists())
+        })
+    }
 
     pub fn get_adapter(self) -> &'static dyn AgentAdapter {
         match self {
             Self::Claude => &claude::Claude,
             Self::Codex => &codex::Codex,
+            Self::Copilot => &copilot::Copilot,
+            Self::Gemini => &gemini::Gemini,
+            Self::OpenCode => &opencode::OpenCode,
             Self::Generic => &generic::Generic,
         }
     }
@@ -63,9 +88,9 @@ impl Agent {
     /// Returns the directory of the agent's user settings and transcripts.
     pub fn get_user_directory(self) -> Result<PathBuf> {
         let installation = self.get_installation();
-        let configured = std::env::var_os(installation.user_directory_variable);
-        (configured.filter(|path| !path.is_empty()))
-            .map(PathBuf::from)
+        let (variable, suffix) = installation.user_directory_variable;
+        (std::env::var_os(variable).filter(|path| !path.is_empty()))
+            .map(|path| PathBuf::from(path).join(suffix))
             .or_else(|| Some(std::env::home_dir()?.join(installation.user_directory_name)))
             .ok_or(Error::NoHomeDirectory)
     }

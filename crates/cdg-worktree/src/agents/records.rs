@@ -28,6 +28,7 @@ pub enum Record {
     Output {
         /// Equal for the records of one model response.
         response: Option<String>,
+        model: Option<String>,
         text: String,
         calls: Vec<String>,
         time_ms: Option<i64>,
@@ -74,6 +75,8 @@ pub(super) struct Object<'a> {
     pub started_at_ms: Option<i64>,
     #[serde(borrow)]
     pub timestamp: Option<&'a RawValue>,
+    #[serde(borrow)]
+    pub model: Option<&'a RawValue>,
     #[serde(borrow)]
     pub status: Option<&'a RawValue>,
     #[serde(borrow)]

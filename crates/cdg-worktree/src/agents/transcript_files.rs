@@ -1,7 +1,7 @@
 //! Finds an agent's recent transcripts, and reads their first records.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -33,4 +33,22 @@ pub fn read_first_records(path: &Path) -> impl Iterator<Item = Value> {
     file.flat_map(|file| BufReader::new(file.take(MAX_HEADER_BYTES)).lines())
         .map_while(|line| line.ok())
         .filter_map(|line| line.parse().ok())
+}
+
+/// Lists the records at the end of a transcript, newest first. An unreadable one has none.
+pub fn list_last_records(path: &Path) -> impl Iterator<Item = serde_json::Value> {
+    const MAX_TAIL_BYTES: u64 = 1 << 20;
+    let read_tail = || -> std::io::Result<Vec<u8>> {
+        let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+        file.seek(SeekFrom::Start(
+            file.metadata()?.len().saturating_sub(MAX_TAIL_BYTES),
+        ))?;
+        file.read_to_end(&mut bytes).map(|_| bytes)
+    };
+    let mut bytes = read_tail().unwrap_or_default();
+    let read_last_line = move || {
+        let start = bytes.iter().rposition(|&byte| byte == b'\n').unwrap_or(0);
+        (!bytes.is_empty()).then(|| bytes.split_off(start))
+    };
+    std::iter::from_fn(read_last_line).filter_map(|line| serde_json::from_slice(&line).ok())
 }

@@ -31,8 +31,17 @@ pub fn list_setup_warnings(start: &Path) -> Result<Vec<String>> {
         return Ok(warnings);
     };
     let enabled_time = UNIX_EPOCH + Duration::from_millis(settings.enabled_time_ms);
-    for agent in Agent::ALL {
-        let (name, user_settings) = (agent.get_name(), read_user_settings(agent)?);
+    for agent in Agent::list_defaults() {
+        let (name, user_settings) = match (agent.get_name(), read_user_settings(agent)) {
+            (name, Err(error)) if agent.get_installation().is_optional => {
+                warnings.push(format!(
+                    "the {name} hooks cannot be installed: {}",
+                    error.format_chain()
+                ));
+                continue;
+            }
+            (name, result) => (name, result?),
+        };
         let is_recorded = |session: &str| {
             let file_name = format_conversation_name(agent, session);
             let has_file =

@@ -146,10 +146,14 @@ pub fn enable_repository(
         return Err(Error::InvalidProject(project));
     }
     parse_thread_name(&format!("{project}/thread"))?;
-    for agent in Agent::ALL {
-        install_user_hooks(agent, Some(program))?;
+    for agent in Agent::list_defaults() {
         // An agent runs the hooks of both settings files.
-        uninstall_hooks(&root, agent)?;
+        let result =
+            install_user_hooks(agent, Some(program)).and_then(|()| uninstall_hooks(&root, agent));
+        // `cdg status` reports the failure of an agent that the user may not need.
+        if !agent.get_installation().is_optional {
+            result?;
+        }
     }
     let settings = AutomaticSettings {
         version: SETTINGS_VERSION,

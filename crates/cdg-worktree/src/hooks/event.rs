@@ -50,6 +50,12 @@ pub struct HookEvent {
     /// Another program has run the hook of the conversation's agent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_foreign: bool,
+    /// The model that wrote the call or the reply.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model: Option<String>,
+    /// The ID of the call that has started the conversation's subagent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spawning_call: Option<String>,
     /// The hook could not scan, so a later entry may hold changes that precede the event.
     #[serde(default)]
     pub is_unscanned: bool,
@@ -234,6 +240,7 @@ impl HookEvent {
     pub fn copy_context(&self) -> Self {
         Self {
             parent_message: self.parent_message,
+            model: self.model.clone(),
             ..Self::from_context(
                 self.conversation.clone(),
                 self.turn.clone(),
@@ -254,6 +261,8 @@ impl HookEvent {
             kind: EventKind::Stop,
             parent_message: None,
             is_foreign: false,
+            model: None,
+            spawning_call: None,
             is_unscanned: false,
             scan_start_ms: None,
             unsettled_paths: Vec::new(),

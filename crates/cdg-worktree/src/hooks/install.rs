@@ -6,23 +6,14 @@ use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 
-use crate::agents::Agent;
+use crate::agents::{Agent, HookFormat};
 use crate::capture::Capture;
 use crate::capture::index_editor::IndexEditor;
 use crate::error::{Error, IoContext, Result};
 use crate::git::Repository;
 use crate::json::{decode_json, write_json_file};
 use crate::layout::{Layout, resolve_path};
-
-const COMMON_EVENTS: [&str; 7] = [
-    "UserPromptSubmit",
-    "PreToolUse",
-    "PostToolUse",
-    "SubagentStart",
-    "SubagentStop",
-    "Stop",
-    "SessionEnd",
-];
+use crate::state_files::replace_file;
 
 /// Marks the hooks in a user's settings, which run in every repository.
 pub const USER_HOOK_OPTION: &str = "--if-enabled";
@@ -97,15 +88,36 @@ pub fn repair_settings(root: &Path, agent: Agent) -> Result<()> {
 
 /// Returns a cdg executable that the settings at `path` run, and that does not exist.
 pub fn find_missing_program(path: &Path, agent: Agent) -> Result<Option<PathBuf>> {
+    let mut programs = list_programs(path, agent)?.into_iter();
+    Ok(programs.find(|program| program.is_absolute() && !program.exists()))
+}
+
+/// Returns whether `agent` has cdg's hooks in its user settings, or in those of the project at `root`.
+pub fn has_hooks(root: &Path, agent: Agent) -> bool {
+    list_settings_paths(root, agent)
+        .any(|path| list_programs(&path, agent).is_ok_and(|found| !found.is_empty()))
+}
+
+/// Lists the cdg executables that the file at `path` runs.
+fn list_programs(path: &Path, agent: Agent) -> Result<Vec<PathBuf>> {
+    if let HookFormat::OwnFile(_) = agent.get_installation().hook_format {
+        let text = read_text(path)?;
+        let parse_string = |(start, _)| {
+            let mut strings =
+                serde_json::Deserializer::from_str(&text[start..]).into_iter::<String>();
+            parse_program(strings.next()?.ok()?.trim_end_matches(" || true"), agent)
+        };
+        return Ok(text.match_indices("\"'").filter_map(parse_string).collect());
+    }
     let settings = read_settings(path)?;
     let events = settings["hooks"].as_object().into_iter().flatten();
     let groups = events.filter_map(|(_, groups)| groups.as_array()).flatten();
     let handlers = groups
         .filter_map(|group| group["hooks"].as_array())
         .flatten();
-    Ok(handlers
-        .filter_map(|handler| parse_program(handler["command"].as_str()?, agent))
-        .find(|program| program.is_absolute() && !program.exists()))
+    Ok(Vec::from_iter(handlers.filter_map(|handler| {
+        parse_program(handler["command"].as_str()?, agent)
+    })))
 }
 
 /// Returns the path by which this program was started. A symlink is not resolved, because an upgrade
@@ -129,8 +141,13 @@ pub fn find_program_path() -> Result<PathBuf> {
     Ok(found.unwrap_or(program))
 }
 
+/// For an agent whose hooks have a file of their own, `hooks` is the text of that file.
 pub fn read_user_settings(agent: Agent) -> Result<Value> {
-    read_settings(&get_user_settings_path(agent)?)
+    let path = get_user_settings_path(agent)?;
+    match agent.get_installation().hook_format {
+        HookFormat::Settings(_) => read_settings(&path),
+        HookFormat::OwnFile(_) => Ok(json!({ "hooks": read_text(&path)? })),
+    }
 }
 
 fn get_user_settings_path(agent: Agent) -> Result<PathBuf> {
@@ -161,7 +178,8 @@ fn remove_handlers(groups: &mut Vec<Value>, should_remove: impl Fn(&str) -> bool
     });
 }
 
-fn write_settings(path: &Path, settings: &Value) -> Result<()> {
+/// A settings file can be a symlink into a dotfiles repository.
+fn resolve_settings_path(path: &Path) -> Result<PathBuf> {
     if leaves_through_recorded_symlink(path)? {
         let reason = "a symlink of the thread leads it out of the working directory";
         return Err(Error::InvalidSettings {
@@ -169,20 +187,36 @@ fn write_settings(path: &Path, settings: &Value) -> Result<()> {
             reason,
         });
     }
-    // A settings file can be a symlink into a dotfiles repository.
-    write_json_file(&resolve_path(path)?, settings)
+    resolve_path(path)
+}
+
+fn write_settings(path: &Path, settings: &Value) -> Result<()> {
+    write_json_file(&resolve_settings_path(path)?, settings)
+}
+
+/// `None` removes the file.
+fn update_own_file(path: &Path, text: Option<String>) -> Result<()> {
+    match text {
+        text if text.as_deref().unwrap_or_default() == read_text(path)? => Ok(()),
+        Some(text) => replace_file(&resolve_settings_path(path)?, text.as_bytes()),
+        None => resolve_settings_path(path)
+            .and_then(|_| fs::remove_file(path).add_context("remove", path)),
+    }
 }
 
 fn get_settings_path(agent: Agent) -> &'static str {
     agent.get_installation().project_settings_path
 }
 
+fn read_text(path: &Path) -> Result<String> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
+        result => result.add_context("read", path),
+    }
+}
+
 fn read_settings(path: &Path) -> Result<Value> {
-    let text = match fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-        result => result.add_context("read", path)?,
-    };
-    match text.trim_start_matches('\u{feff}').trim() {
+    match read_text(path)?.trim_start_matches('\u{feff}').trim() {
         "" => Ok(json!({})),
         text => decode_json(text.as_bytes(), path.display()),
     }
@@ -194,9 +228,22 @@ fn update_settings(
     command: Option<&str>,
     is_user_scope: bool,
 ) -> Result<PathBuf> {
+    let events = match agent.get_installation().hook_format {
+        HookFormat::Settings(events) => events,
+        HookFormat::OwnFile(format_file) => {
+            return update_own_file(&path, command.map(format_file)).map(|()| path);
+        }
+    };
+    // The agent may accept more than JSON, such as comments.
+    if command.is_none()
+        && agent.get_installation().is_optional
+        && !read_text(&path)?.contains(" hook ")
+    {
+        return Ok(path);
+    }
     let original = read_settings(&path)?;
     let mut settings = original.clone();
-    if replace_handlers(&mut settings, agent, command, is_user_scope).is_none() {
+    if replace_handlers(&mut settings, agent, events, command, is_user_scope).is_none() {
         let reason = "\"hooks\" must be an object that maps each event to an array";
         return Err(Error::InvalidSettings { path, reason });
     }
@@ -206,9 +253,10 @@ fn update_settings(
     Ok(path)
 }
 
-/// `path` is `ROOT/DIRECTORY/FILE`. Anyone who can write to the thread can have made such a symlink.
+/// `path` is two or three levels below the root. Anyone who can write to the thread can have made such a symlink.
 fn leaves_through_recorded_symlink(path: &Path) -> Result<bool> {
-    let Some(layout) = path.ancestors().nth(2).map_or(Ok(None), Layout::load)? else {
+    let mut layouts = path.ancestors().skip(2).take(2).map(Layout::load);
+    let Some(layout) = layouts.find_map(Result::transpose).transpose()? else {
         return Ok(false);
     };
     let (Ok(relative), false) = (
@@ -230,6 +278,7 @@ fn leaves_through_recorded_symlink(path: &Path) -> Result<bool> {
 fn replace_handlers(
     settings: &mut Value,
     agent: Agent,
+    events: &[(&str, u32)],
     command: Option<&str>,
     is_user_scope: bool,
 ) -> Option<()> {
@@ -244,18 +293,12 @@ fn replace_handlers(
             || (parse_program(line, agent).is_some()
                 && (is_user_scope || !line.ends_with(USER_HOOK_OPTION)))
     };
-    for groups in hooks.values_mut() {
+    // Gemini CLI has had switches beside the events.
+    for groups in hooks.values_mut().filter(|value| !value.is_boolean()) {
         remove_handlers(groups.as_array_mut()?, is_replaced);
     }
     if let Some(command) = command {
-        let extra_event = agent.get_installation().extra_event;
-        for event in COMMON_EVENTS.iter().chain([&extra_event]) {
-            // Codex allows these two events at most 3 s.
-            let timeout = if matches!(*event, "Interrupt" | "SessionEnd") {
-                3
-            } else {
-                30
-            };
+        for (event, timeout) in events {
             let handler = json!({ "type": "command", "command": command, "timeout": timeout });
             let groups = hooks.entry(*event).or_insert(json!([])).as_array_mut()?;
             groups.push(json!({ "hooks": [handler] }));

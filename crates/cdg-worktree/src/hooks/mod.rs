@@ -3,6 +3,7 @@
 //! A hook runs inside the agent's loop, so it only scans the disk and appends to the spool. It
 //! opens neither the transcript nor a socket, and the store only to report a hold.
 
+mod call_ids;
 mod command_calls;
 mod delivery;
 pub(crate) mod event;
@@ -32,7 +33,7 @@ pub(crate) use install::{
     repair_settings,
 };
 
-use crate::agents::{Agent, ProjectSource};
+use crate::agents::{Agent, COPILOT_VARIABLE, ProjectSource};
 use crate::automatic::{HookContext, prepare_hook, prepare_worktree};
 use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
@@ -49,11 +50,25 @@ use payload::Payload;
 /// `is_user_hook` says that the user's settings ran it, so it records only in an enabled repository.
 /// Returns what the hook must print for the agent.
 pub fn handle_hook(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Option<Value>> {
-    run_with_timeout(LOCK_TIMEOUT, || capture_input(agent, is_user_hook, input))
+    let output = run_with_timeout(LOCK_TIMEOUT, || capture_input(agent, is_user_hook, input))?;
+    Ok(output.map(|output| agent.get_adapter().convert_output(output)))
 }
 
 fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Option<Value>> {
-    let payload = Payload::parse(agent, input);
+    let payload = match Payload::parse(agent, input) {
+        // The author of such a program needs the reason at once.
+        Err(error) if agent == Agent::Generic => return Err(error),
+        // Copilot CLI also runs the hooks in the settings of Claude Code.
+        result
+            if agent == Agent::Claude
+                && result.as_ref().map_or(true, |payload| payload.is_foreign)
+                && std::env::var_os(COPILOT_VARIABLE).is_some()
+                && install::has_hooks(Path::new("."), Agent::Copilot) =>
+        {
+            return Ok(None);
+        }
+        result => result,
+    };
     let directory = payload
         .as_ref()
         .ok()
@@ -110,8 +125,17 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Optio
     let Some(layout) = found.transpose()? else {
         return Ok(None);
     };
+    let completed = (payload
+        .iter()
+        .map(|payload| payload.complete_ids(&layout))
+        .next())
+    .transpose();
+    let completed = completed
+        .or_else(|error| failures::log_error(&layout, agent, error).map(|()| None))?
+        .flatten();
     let result = match &payload {
         Ok(payload) => {
+            let payload = completed.as_ref().unwrap_or(payload);
             let delivery = Delivery {
                 agent,
                 payload,

@@ -10,6 +10,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use super::call_ids::CallIds;
 use super::event::{Conversation, EventKind, HookEvent, ScheduledPrompt, ToolCall, ToolEffect};
 use super::foreign_payloads::{Fields, convert_payload, has_own_names, has_own_transcript};
 use super::masking::mask_credentials;
@@ -19,17 +20,18 @@ use super::shell_paths::{
 };
 use super::tools;
 use crate::agents::Agent;
+use crate::agents::neutral::{NeutralEvent, NeutralKind};
 use crate::agents::notification::{compute_schedule_digest, parse_notification};
 use crate::digest::compute_digest;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::json::decode_json;
-use crate::layout::resolve_path;
+use crate::layout::{Layout, resolve_path};
 
 /// A longer ID is replaced by its hash, so that an external ID stays within its limit.
 const MAX_ID_BYTES: usize = 200;
 const MAX_SHELL_PATH_COUNT: usize = 64;
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 pub struct Payload {
     pub hook_event_name: String,
     pub session_id: Option<String>,
@@ -54,7 +56,19 @@ pub struct Payload {
     tool_response: Option<Box<RawValue>>,
     /// Another program has run the agent's hook.
     #[serde(skip)]
-    is_foreign: bool,
+    pub is_foreign: bool,
+    #[serde(default)]
+    model: Value,
+    #[serde(skip)]
+    neutral: Option<NeutralFields>,
+}
+
+/// What only a neutral event has. The payload's `tool_name` is then that of the equivalent tool.
+#[derive(Clone)]
+struct NeutralFields {
+    author: String,
+    tool: String,
+    parent_call: Option<String>,
 }
 
 impl Payload {
@@ -65,6 +79,13 @@ impl Payload {
 
     fn decode(agent: Agent, input: &[u8]) -> Result<Self> {
         const NAME: &str = "the hook payload";
+        if let Some(convert_payload) = agent.get_adapter().get_payload_converter() {
+            let event =
+                convert_payload(decode_json(input, NAME)?).map_err(|error| error.to_string());
+            let payload =
+                event.and_then(|event| event.map_or(Ok(Self::default()), Self::from_neutral_event));
+            return payload.map_err(Error::InvalidHookEvent);
+        }
         let fields: Fields<'_> = decode_json(input, NAME)?;
         if has_own_transcript(agent, &fields) {
             return decode_json(input, NAME);
@@ -78,6 +99,82 @@ impl Payload {
         let name = payload.tool_name.as_deref().unwrap_or_default();
         payload.is_foreign = is_foreign || payload.get_effect() != tools::classify_tool(name);
         Ok(payload)
+    }
+
+    fn from_neutral_event(event: NeutralEvent) -> Result<Self, String> {
+        event.check_fields()?;
+        let name = match event.event {
+            NeutralKind::Prompt => "UserPromptSubmit",
+            NeutralKind::ToolStart => "PreToolUse",
+            NeutralKind::ToolEnd => "PostToolUse",
+            NeutralKind::ToolFailure => "PostToolUseFailure",
+            NeutralKind::TurnEnd if event.subagent.is_some() => "SubagentStop",
+            NeutralKind::TurnEnd => "Stop",
+            NeutralKind::SessionEnd => "SessionEnd",
+        };
+        let call = event.call.unwrap_or_default();
+        Ok(Self {
+            hook_event_name: name.to_owned(),
+            session_id: Some(event.session),
+            cwd: event.cwd,
+            agent_id: event.subagent,
+            prompt: event.text.clone(),
+            last_assistant_message: event.text,
+            tool_name: Some(call.kind.get_equivalent_tool().to_owned()),
+            tool_use_id: call.id,
+            tool_input: call.input,
+            model: event.model.into(),
+            neutral: Some(NeutralFields {
+                author: event.agent,
+                tool: call.tool,
+                parent_call: event.parent_call,
+            }),
+            ..Self::default()
+        })
+    }
+
+    /// Returns a neutral payload with the IDs that its agent has omitted, or `None` for another payload.
+    pub fn complete_ids(&self, layout: &Layout) -> Result<Option<Self>> {
+        let Some(mut neutral) = self.neutral.clone() else {
+            return Ok(None);
+        };
+        let (mut payload, event) = (self.clone(), self.hook_event_name.as_str());
+        let ids = CallIds::locate(layout, &format!("{}:{:?}", neutral.author, self.session_id));
+        match event {
+            "UserPromptSubmit" if self.agent_id.is_some() => {
+                let prompt = self.prompt.as_deref().unwrap_or_default();
+                neutral.parent_call = neutral.parent_call.or_else(|| ids.find_task_call(prompt));
+            }
+            "Stop" | "SessionEnd" => ids.clear_session(),
+            "PreToolUse" | "PostToolUse" | "PostToolUseFailure" => {
+                let is_opening = event == "PreToolUse";
+                if self.tool_use_id.is_none() {
+                    let description = format!(
+                        "{:?} {}",
+                        self.agent_id,
+                        tools::format_call(&neutral.tool, &self.tool_input)
+                    );
+                    payload.tool_use_id = Some(ids.assign_id(&description, is_opening)?);
+                    // The call may be that of a subagent which the agent does not name, and which has another model.
+                    if self.agent_id.is_none() && ids.has_running_task() {
+                        payload.model = Value::Null;
+                    }
+                }
+                if let (ToolEffect::SpawnsSubagent, Some(prompt), Some(id)) = (
+                    self.get_effect(),
+                    self.tool_input["prompt"].as_str(),
+                    &payload.tool_use_id,
+                ) {
+                    match is_opening {
+                        true => ids.start_task(prompt, id)?,
+                        false => ids.end_task(prompt),
+                    }
+                }
+            }
+            _ => {}
+        }
+        payload.neutral = Some(neutral);
+        Ok(Some(payload))
     }
 
     /// Returns the event and its message text, or `None` for an event that is not recorded.
@@ -121,6 +218,9 @@ impl Payload {
             is_unscanned: false,
             agent_root: None,
             is_foreign: self.is_foreign,
+            model: self.model.as_str().map(str::to_owned),
+            spawning_call: (self.neutral.as_ref())
+                .and_then(|neutral| normalize_id(&neutral.parent_call)),
             keeps_tasks: self.hook_event_name == "SessionEnd"
                 && (agent.get_behavior().continued_end_reasons.iter())
                     .any(|reason| self.reason == *reason),
@@ -148,7 +248,7 @@ impl Payload {
             agent,
             session: normalize_id(&self.session_id).unwrap_or_default(),
             subagent: normalize_id(&self.agent_id),
-            author: None,
+            author: self.neutral.as_ref().map(|neutral| neutral.author.clone()),
         }
     }
 
@@ -291,9 +391,10 @@ impl Payload {
         };
         let unrecorded_path = (named_paths.iter().find(|path| is_private(Path::new(path))))
             .or_else(|| targets.iter().find(|path| is_private(&expand_target(path))));
+        let shown_name = self.neutral.as_ref().map_or(name, |neutral| &neutral.tool);
         let text = match unrecorded_path {
-            Some(_) => name.to_owned(),
-            None => tools::format_call(name, input),
+            Some(_) => shown_name.to_owned(),
+            None => tools::format_call(shown_name, input),
         };
         let addressee = input["to"].as_str().map(str::to_owned);
         let subagent = match name {

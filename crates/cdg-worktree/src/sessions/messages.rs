@@ -209,7 +209,11 @@ impl SessionWriter<'_, '_> {
             self.note_received_prompts(event)?;
             let parent = self.find_ancestors(event)?.root;
             let id = parent.map(|parent| format!("{parent}:{}", compute_digest(text)));
-            self.append_message(event, Role::Assistant, text, parent, id.as_deref())?;
+            let mut event = event.copy_context();
+            if let Some(transcript) = open_transcript(self.capture.get_database(), &event)? {
+                event.model = transcript.find_reply_model(text)?.or(event.model);
+            }
+            self.append_message(&event, Role::Assistant, text, parent, id.as_deref())?;
         }
         Ok(())
     }
@@ -319,6 +323,7 @@ impl SessionWriter<'_, '_> {
         let mut ancestors = self.find_ancestors(event)?;
         let transcript_id = call.outer_call.as_ref().unwrap_or(&call.id);
         ancestors.missing_call = event.transcript.as_ref().map(|_| transcript_id.clone());
+        let event = &mut event.copy_context();
         let reply = self.write_transcript_messages(event, &mut ancestors)?;
         let parent = reply.or(ancestors.root);
         let message = self.append_message(event, Role::Tool, text, parent, Some(&call.id))?;
@@ -349,12 +354,16 @@ impl SessionWriter<'_, '_> {
         {
             (ancestors.root, ancestors.needs_spawning_call) = (Some(spawning_message), false);
         }
+        let had_model = event.model.is_some();
         let reply = self.write_transcript_messages(event, ancestors)?;
         if let Some(parent) = reply.or(ancestors.root.filter(|root| Some(*root) != old_root)) {
             self.transaction
                 .set_author(self.sessions.get_author(&event.conversation));
             self.transaction
                 .set_message_parent(*message, parent, Certainty::Exact)?;
+        }
+        if !had_model {
+            self.write_model(event, *message, reply.or(ancestors.root))?;
         }
         if let Some(root) = ancestors.root.filter(|root| Some(*root) != old_root) {
             (tasks.iter()).for_each(|task| self.sessions.add_task(event, task, root));
@@ -363,10 +372,24 @@ impl SessionWriter<'_, '_> {
         Ok(())
     }
 
-    /// Records what only the transcript knows about a call, and returns the assistant text before it.
-    fn write_transcript_messages(
+    /// Records the model of `event`, if it has one, as that of `message`, whose parent is `parent`.
+    fn write_model(
         &mut self,
         event: &HookEvent,
+        message: DeltaId,
+        parent: Option<DeltaId>,
+    ) -> Result<()> {
+        if let (Some(model), Some(parent)) = (&event.model, parent) {
+            self.transaction.set_message_model(message, parent, model)?;
+        }
+        Ok(())
+    }
+
+    /// Records what only the transcript knows about a call, and returns the assistant text before it.
+    /// `event` gets the call's model.
+    fn write_transcript_messages(
+        &mut self,
+        event: &mut HookEvent,
         ancestors: &mut Ancestors,
     ) -> Result<Option<DeltaId>> {
         if let Some(call_id) = &ancestors.missing_call
@@ -374,6 +397,7 @@ impl SessionWriter<'_, '_> {
             && let Some(context) = transcript.find_context(call_id)?
         {
             ancestors.missing_call = None;
+            event.model = context.model.clone().or(event.model.take());
             ancestors.root =
                 self.find_received_prompt(event, &transcript, &context, ancestors.root)?;
             if ancestors.root.is_none()
@@ -477,6 +501,9 @@ impl SessionWriter<'_, '_> {
         let mut subagents = self.sessions.subagents.iter();
         let known = subagents.rfind(|(subagent, _)| subagent == conversation);
         let mut message = self.localize_message(known.map(|(_, message)| *message))?;
+        if let Some(call_id) = &event.spawning_call {
+            message = self.find_call_message(event, call_id)?.or(message);
+        }
         // The hooks may not say which subagent a call resumes. The transcript may be ahead of
         // the spool, so the last call that has a message is the current one.
         if message.is_none() || event.get_behavior().has_independent_subagents {
@@ -548,7 +575,17 @@ impl SessionWriter<'_, '_> {
             self.sessions.get_author(conversation)
         });
         let external_id = id.map(|id| conversation.format_external_id(role, id));
-        self.append_chunks(role, text, parent, external_id.as_deref())
+        let has_new_model = match &external_id {
+            _ if event.model.is_none() || !matches!(role, Role::Assistant | Role::Tool) => false,
+            Some(external_id) => self
+                .transaction
+                .find_external_message(external_id)?
+                .is_none(),
+            None => true,
+        };
+        let message = self.append_chunks(role, text, parent, external_id.as_deref())?;
+        self.write_model(event, message, parent.filter(|_| has_new_model))?;
+        Ok(message)
     }
 
     pub fn append_chunks(

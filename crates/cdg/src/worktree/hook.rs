@@ -19,11 +19,19 @@ pub enum HookCommand {
     Claude(CaptureArguments),
     /// Capture one Codex hook payload from standard input
     Codex(CaptureArguments),
+    /// Capture one Copilot CLI hook payload from standard input
+    Copilot(CaptureArguments),
+    /// Capture one Gemini CLI hook payload from standard input
+    Gemini(CaptureArguments),
+    /// Capture one event of cdg's OpenCode plugin from standard input
+    Opencode(CaptureArguments),
+    /// Capture one event of any agent, in cdg's neutral format, from standard input
+    Generic(CaptureArguments),
 }
 
 #[derive(clap::Args)]
 pub struct InstallArguments {
-    /// The agent [default: both]
+    /// The agent [default: claude, codex, and each other one that has a user directory]
     #[arg(value_parser = Agent::ALL.map(Agent::get_name))]
     agent: Option<String>,
     #[command(flatten)]
@@ -43,6 +51,10 @@ pub fn run_hook(command: HookCommand) -> Result<()> {
         HookCommand::Uninstall(arguments) => return update_settings(&arguments, false),
         HookCommand::Claude(arguments) => (Agent::Claude, arguments),
         HookCommand::Codex(arguments) => (Agent::Codex, arguments),
+        HookCommand::Copilot(arguments) => (Agent::Copilot, arguments),
+        HookCommand::Gemini(arguments) => (Agent::Gemini, arguments),
+        HookCommand::Opencode(arguments) => (Agent::OpenCode, arguments),
+        HookCommand::Generic(arguments) => (Agent::Generic, arguments),
     };
     let mut input = Vec::new();
     // After a failed read, the truncated payload is reported as invalid.
@@ -63,11 +75,17 @@ fn update_settings(arguments: &InstallArguments, should_install: bool) -> Result
     let (mut paths, mut lines) = (Vec::new(), Vec::new());
     for agent in Agent::ALL {
         let name = agent.get_name();
-        if arguments
-            .agent
-            .as_ref()
-            .is_some_and(|selected| selected != name)
-        {
+        let is_selected = match &arguments.agent {
+            Some(selected) => selected == name,
+            None => {
+                let path = layout
+                    .get_root()
+                    .join(agent.get_installation().project_settings_path);
+                Agent::list_defaults().any(|default| default == agent)
+                    || (!should_install && path.exists())
+            }
+        };
+        if !is_selected {
             continue;
         }
         let (path, action) = match should_install {

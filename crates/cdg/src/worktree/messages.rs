@@ -21,9 +21,13 @@ pub fn print_message(
         ..
     } = view;
     let role = get_role_name(*role);
+    let model = (view.model.as_ref()).map_or_else(String::new, |model| format!("  {model}"));
     printer.print_styled(
         Style::Yellow,
-        format!("{role} {message}  {authorship}  {}", format_time(view.time)),
+        format!(
+            "{role} {message}  {authorship}  {}{model}",
+            format_time(view.time)
+        ),
     )?;
     let (line_count, line_length) = match is_complete {
         true => (usize::MAX, usize::MAX),

@@ -35,6 +35,7 @@ mod markers;
 mod mcp;
 mod migration;
 mod nested_worktrees;
+mod neutral_hooks;
 mod omitted_inputs;
 mod owners;
 mod pending_events;

@@ -18,7 +18,7 @@ const MAX_RECENT_CALL_COUNT: usize = 32;
 pub struct Cursor {
     pub inode: u64,
     pub offset: u64,
-    context: CallContext,
+    pub context: CallContext,
     /// The model response that `context.reply` is from, if the transcript names it.
     response: Option<String>,
     has_tool_result: bool,
@@ -74,10 +74,12 @@ impl Cursor {
             }
             Record::Output {
                 response,
+                model,
                 text,
                 calls,
                 time_ms,
             } => {
+                self.context.model = model;
                 self.add_output(
                     response,
                     (!text.trim().is_empty()).then(|| locate_text(&text)),

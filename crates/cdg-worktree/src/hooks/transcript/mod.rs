@@ -51,6 +51,9 @@ pub struct CallContext {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub instruction: Option<(TextLocation, String)>,
     pub reply: Vec<TextLocation>,
+    /// The model of the last response.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model: Option<String>,
 }
 
 pub struct Transcript<'a> {
@@ -83,6 +86,15 @@ impl<'a> Transcript<'a> {
     pub fn find_context(&self, call_id: &str) -> Result<Option<CallContext>> {
         self.database
             .get_value(&self.format_key(&format!("call/{call_id}")))
+    }
+
+    /// Returns the model of the last response, if that ends with `text`.
+    pub fn find_reply_model(&self, text: &str) -> Result<Option<String>> {
+        let cursor: Cursor =
+            (self.database.get_value(&self.format_key("cursor"))?).unwrap_or_default();
+        let reply = self.read_text(&cursor.context.reply);
+        Ok((cursor.context.model)
+            .filter(|_| reply.is_some_and(|reply| reply.text.trim().ends_with(text.trim()))))
     }
 
     /// Returns whether a Codex command has started and not finished. Such a command raises no
