@@ -249,6 +249,21 @@ def check_login_and_enable(workspace: Workspace) -> None:
             clone.assert_link(f"{agent}.md:1:1", "exact", f"{agent}.md", prompt)
 
 
+def check_resume_reaches_the_model(workspace: Workspace) -> None:
+    with workspace.run_cluster() as (server, token):
+        workspace.environment |= {"CDG_SERVER": server, "CDG_TOKEN": token}
+        workspace.run_claude(Reply("The codeword is heron."))
+        workspace.run_cdg("sync")
+        workspace.run_cdg("resume", "shop/tax", "../resumed")
+        resumed = copy.copy(workspace)
+        resumed.root = workspace.root.with_name("resumed")
+        runs = [functools.partial(resumed.run_agent, agent) for agent in MODELS]
+        for run_agent in [resumed.run_claude, *runs]:
+            workspace.model.requests.clear()
+            run_agent(Reply("Nothing."))
+            assert "heron" in "".join(workspace.model.requests), run_agent
+
+
 SCENARIOS = [
     check_claude_edits_survive_git,
     check_claude_background_command,
@@ -260,6 +275,7 @@ SCENARIOS = [
     check_gemini_calls,
     check_opencode_calls,
     check_holds_reach_the_model,
+    check_resume_reaches_the_model,
     check_login_and_enable,
 ]
 

@@ -6,6 +6,7 @@ pub mod download_only_store;
 pub mod history;
 pub mod links;
 pub mod locations;
+pub mod message_threads;
 pub mod messages;
 pub mod patch;
 pub mod redaction;

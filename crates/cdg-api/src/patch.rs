@@ -7,10 +7,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use cdg_client::Document;
 use cdg_core::{FileDiff, FileEntry, Unit};
-use cdg_delta::{FileId, FileMode};
-use cdg_graph::DeltaId;
+use cdg_delta::{BlobId, FileId, FileMode};
+use cdg_graph::{ActorId, DeltaId};
 use cdg_worktree::diff::{Replacement, diff_lines, format_binary_patch};
 use cdg_worktree::encode_mode;
+use cdg_worktree::revert::FileState;
 use ropey::Rope;
 use serde::Serialize;
 
@@ -162,6 +163,40 @@ fn read_binary_patch(
         new?.as_deref(),
         digit_count,
     ))
+}
+
+/// Returns the patch between two states of a file that are in no version.
+pub fn build_state_patch(states: [Option<&FileState>; 2]) -> Option<FilePatch> {
+    let [old, new] = states.map(|state| {
+        state.map(|(path, content)| FileEntry {
+            file: FileId::Created(DeltaId::new(ActorId(0), 0)),
+            path: path.as_str().into(),
+            claimed_path: None,
+            mode: content.mode,
+            blob: content
+                .as_text()
+                .is_none()
+                .then(|| BlobId::compute(&content.bytes)),
+            imported_blob: None,
+        })
+    });
+    let [old_text, new_text] = states.map(|state| {
+        Rope::from(
+            state
+                .and_then(|(_, content)| content.as_text())
+                .unwrap_or_default(),
+        )
+    });
+    build_patch(
+        &FileDiff {
+            old,
+            new,
+            splices: Vec::new(),
+        },
+        &old_text,
+        &new_text,
+        None,
+    )
 }
 
 /// Returns `None` if neither the content nor the metadata differs.

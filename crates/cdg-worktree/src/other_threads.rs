@@ -41,6 +41,17 @@ impl OtherThreads {
         Ok(None)
     }
 
+    /// Returns the name of a thread of the repository that has `delta`.
+    pub fn find_thread_with_delta(&mut self, delta: DeltaId) -> Result<Option<String>> {
+        for thread in self.layout.list_threads()? {
+            let replica = self.open_replica(thread.get_name())?;
+            if replica.is_some_and(|replica| replica.get_document().get_graph().contains(delta)) {
+                return Ok(Some(thread.get_name().to_owned()));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns `None` if the repository has no store for `thread`.
     pub fn open_replica(&mut self, thread: &str) -> Result<Option<&mut Replica>> {
         let mut replicas = self.replicas.iter();

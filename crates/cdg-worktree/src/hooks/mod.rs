@@ -24,7 +24,7 @@ pub(crate) mod transcript;
 use std::cell::RefCell;
 use std::path::Path;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 pub use command_calls::CommandCall;
 pub use install::{USER_HOOK_OPTION, find_program_path, install_hooks, uninstall_hooks};
@@ -37,6 +37,7 @@ use crate::agents::{Agent, COPILOT_VARIABLE, ProjectSource};
 use crate::automatic::{HookContext, prepare_hook, prepare_worktree};
 use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
+use crate::handover::take_handover;
 use crate::layout::Layout;
 use crate::locks::{LOCK_TIMEOUT, SETUP_TIMEOUT, run_with_timeout};
 use delivery::Delivery;
@@ -156,7 +157,7 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Optio
                 .capture_payload(&layout)
                 .and(preparation)
                 .and_then(|()| Ok(cdg_client::find_parent_message().map(drop)?))
-                .and_then(|()| report_holds(agent, payload, &layout))
+                .and_then(|()| create_report(agent, payload, &layout))
         }
         Err(_) => payload.map(|_| None),
     };
@@ -167,11 +168,33 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Optio
     }
 }
 
-/// A busy store only postpones the report to the next hook.
-fn report_holds(agent: Agent, payload: &Payload, layout: &Layout) -> Result<Option<Value>> {
+/// Returns the holds and the handover that the conversation must learn of. A busy store only postpones the report to the next hook.
+fn create_report(agent: Agent, payload: &Payload, layout: &Layout) -> Result<Option<Value>> {
     let conversation = format!("{:?}", payload.get_conversation(agent));
     let directory = payload.cwd.as_deref().unwrap_or(layout.get_root());
-    match create_hook_output(layout, &payload.hook_event_name, &conversation, directory) {
+    let create_output = || {
+        let output =
+            create_hook_output(layout, &payload.hook_event_name, &conversation, directory)?;
+        let is_main_prompt = payload.hook_event_name == "UserPromptSubmit"
+            && payload.get_conversation(agent).subagent.is_none();
+        let Some(mut context) = is_main_prompt
+            .then(|| take_handover(layout, &conversation))
+            .transpose()?
+            .flatten()
+        else {
+            return Ok::<_, Error>(output);
+        };
+        if let Some(holds) = output
+            .as_ref()
+            .and_then(|output| output["hookSpecificOutput"]["additionalContext"].as_str())
+        {
+            context += &format!("\n\n{holds}");
+        }
+        let fields =
+            json!({ "hookEventName": payload.hook_event_name, "additionalContext": context });
+        Ok(Some(json!({ "hookSpecificOutput": fields })))
+    };
+    match create_output() {
         Err(error) if error.is_lock_timeout() => Ok(None),
         result => result,
     }

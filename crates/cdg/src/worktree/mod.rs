@@ -19,6 +19,8 @@ mod merge;
 mod messages;
 pub(crate) mod output;
 mod patch_output;
+mod resume;
+mod revert;
 mod review;
 mod run;
 mod setup;
@@ -50,6 +52,8 @@ pub enum Command {
     Init(setup::InitArguments),
     /// Download a thread into a directory
     Clone(setup::CloneArguments),
+    /// Continue a thread on a new branch, and give its conversation to your agent
+    Resume(resume::ResumeArguments),
     /// Install or run the hooks that capture a coding agent's conversation
     #[command(subcommand)]
     Hook(hook::HookCommand),
@@ -77,6 +81,8 @@ pub enum Command {
     Diff(diff::DiffArguments),
     /// Restore files to an earlier version, as new edits
     Restore(diff::RestoreArguments),
+    /// Undo the edits of one prompt, and keep the later ones
+    Revert(revert::RevertArguments),
     /// Add a comment to a range of text, or list comments
     Comment(comment::CommentArguments),
     /// Record files that are ignored, or listed as not recorded
@@ -124,6 +130,8 @@ fn dispatch_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Disable(format) => automatic::run_disable(format),
         Command::Init(arguments) => setup::run_init(arguments),
         Command::Clone(arguments) => setup::run_clone(arguments),
+        Command::Resume(arguments) => resume::run_resume(arguments),
+        Command::Revert(arguments) => return revert::run_revert(arguments),
         Command::Hook(command) => hook::run_hook(command),
         Command::Watch(arguments) => watch::run_watch(arguments),
         Command::Lsp => lsp::run_language_server(),

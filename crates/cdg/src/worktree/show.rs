@@ -4,12 +4,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use cdg_api::history::list_edits;
+use cdg_api::message_threads::read_other_thread;
 use cdg_api::messages::MessageView;
 use cdg_api::revisions::resolve_revision;
+use cdg_client::Document;
 use cdg_delta::Certainty;
-use cdg_graph::Frontier;
+use cdg_graph::{DeltaId, Frontier};
 use cdg_web::Link;
-use cdg_worktree::Worktree;
+use cdg_worktree::{Layout, PendingInputs, Worktree};
 use serde_json::json;
 
 use super::arguments::LinkArguments;
@@ -22,6 +24,9 @@ pub struct ShowArguments {
     /// A message or delta ID, or REVISION:PATH for a file
     #[arg(default_value = "HEAD")]
     object: String,
+    /// The thread to download the ID from, if no thread of this repository has it
+    #[arg(long, value_name = "PROJECT/NAME")]
+    thread: Option<String>,
     #[command(flatten)]
     links: LinkArguments,
     #[command(flatten)]
@@ -29,8 +34,22 @@ pub struct ShowArguments {
 }
 
 pub fn run_show(arguments: ShowArguments) -> Result<()> {
-    let mut worktree = super::open_worktree_for_reading(Worktree::record_settled_changes)?;
     let object = &arguments.object;
+    let (id, thread) = (object.parse::<DeltaId>().ok(), arguments.thread.as_deref());
+    let show_other = |layout: Option<&Layout>, id| {
+        read_other_thread(layout, id, thread, |document| {
+            show_message(document, &PendingInputs::default(), id, &arguments)
+        })
+    };
+    let mut worktree = match (
+        super::open_worktree_for_reading(Worktree::record_settled_changes),
+        id,
+    ) {
+        (Err(cdg_worktree::Error::NotInitialized(_)), Some(id)) if thread.is_some() => {
+            return show_other(None, id);
+        }
+        (result, _) => result?,
+    };
     // A delta ID, a branch name and a path can each contain a colon.
     for (index, _) in object.match_indices(':') {
         if let Ok(version) = resolve_revision(&mut worktree, &object[..index]) {
@@ -42,15 +61,28 @@ pub fn run_show(arguments: ShowArguments) -> Result<()> {
             );
         }
     }
-    let delta = *resolve_revision(&mut worktree, object)?
-        .last()
-        .context("the thread has no deltas")?;
-    let document = worktree.get_document();
+    let version = match (resolve_revision(&mut worktree, object), id) {
+        (Err(_), Some(id)) => return show_other(Some(worktree.get_layout()), id),
+        (result, _) => result?,
+    };
+    let (delta, inputs) = (
+        *version.last().context("the thread has no deltas")?,
+        worktree.list_pending_inputs()?,
+    );
+    show_message(worktree.get_document(), &inputs, delta, &arguments)
+}
+
+fn show_message(
+    document: &mut Document,
+    inputs: &PendingInputs,
+    delta: DeltaId,
+    arguments: &ShowArguments,
+) -> Result<()> {
     let (message, ..) = document.get_cause(delta)?;
     let edits = list_edits(document, message)?;
-    let messages = MessageView::load_chain(&mut worktree, message)?;
+    let messages = MessageView::read_chain(document, inputs, message)?;
     let link = Link {
-        thread: Some(worktree.get_layout().get_thread()),
+        thread: Some(document.get_source().get_thread()),
         message: Some(message),
         ..Link::default()
     };

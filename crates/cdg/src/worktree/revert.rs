@@ -1,0 +1,126 @@
+//! `cdg revert`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use cdg_api::message_threads::read_other_thread;
+use cdg_api::patch::build_state_patch;
+use cdg_api::revisions::PathFilter;
+use cdg_client::Document;
+use cdg_graph::DeltaId;
+use cdg_worktree::revert::{RevertNote, read_message_edits};
+use serde_json::json;
+
+use super::output::{FormatArguments, format_count};
+use super::patch_output::print_patch;
+use super::sync::print_checkout;
+
+#[derive(clap::Args)]
+pub struct RevertArguments {
+    /// The ID of a prompt or of another message, as `cdg log` and `cdg blame` print it
+    message: String,
+    /// Undo only its edits of these files and directories
+    paths: Vec<PathBuf>,
+    /// The thread to download the message from, if no thread of this repository has it
+    #[arg(long, value_name = "PROJECT/NAME")]
+    thread: Option<String>,
+    /// Print the patch, and change nothing
+    #[arg(short = 'n', long)]
+    dry_run: bool,
+    #[command(flatten)]
+    format: FormatArguments,
+}
+
+fn format_note(kind: &str, note: &RevertNote) -> String {
+    let line = note
+        .line
+        .map_or_else(String::new, |line| format!(":{line}"));
+    format!("{kind}: {}{line}: {}", note.path, note.reason)
+}
+
+pub fn run_revert(arguments: RevertArguments) -> Result<ExitCode> {
+    let id: DeltaId = (arguments.message.parse().ok()).with_context(|| {
+        format!(
+            "expected a message ID from `cdg log`, not {:?}",
+            arguments.message
+        )
+    })?;
+    let mut worktree = super::open_recorded_worktree()?;
+    let (filter, head) = (
+        PathFilter::new(&worktree, &arguments.paths)?,
+        worktree.get_head()?,
+    );
+    let read_edits = |document: &mut Document, version: &[DeltaId]| -> Result<_> {
+        let (message, ..) = document.get_cause(id)?;
+        let thread = document.get_source().get_thread().to_owned();
+        Ok((
+            message,
+            thread,
+            read_message_edits(document, version, message)?,
+        ))
+    };
+    let (message, thread, edits) = match worktree.get_document().get_graph().contains(id) {
+        true => read_edits(worktree.get_document(), &head)?,
+        false => read_other_thread(
+            Some(worktree.get_layout()),
+            id,
+            arguments.thread.as_deref(),
+            |document| {
+                let version = document.get_graph().get_frontier();
+                read_edits(document, &version)
+            },
+        )?,
+    };
+    ensure!(
+        !edits.is_empty(),
+        "message {message} has changed no file on this branch"
+    );
+    let plan = worktree.plan_revert(&edits, &filter.prefixes)?;
+    let patches = Vec::from_iter(plan.list_changes().filter_map(build_state_patch));
+    let has_conflicts = !plan.conflicts.is_empty();
+    ensure!(
+        has_conflicts
+            || !patches.is_empty()
+            || !plan.warnings.is_empty()
+            || arguments.paths.is_empty(),
+        "message {message} has changed no file in these paths"
+    );
+    let (mut new_message, mut report) = (None, None);
+    if !(arguments.dry_run || has_conflicts || patches.is_empty()) {
+        let text = format!("Reverted message {message} of thread {thread}.");
+        new_message = Some(worktree.apply_revert(&plan, &text)?);
+        report = Some(worktree.update_files()?);
+    }
+    let result = json!({
+        "reverted": message, "thread": thread, "message": new_message, "files": patches,
+        "conflicts": plan.conflicts, "warnings": plan.warnings, "checkout": report,
+    });
+    arguments.format.print_result(&result, |printer| {
+        if arguments.dry_run && !has_conflicts {
+            (patches.iter()).try_for_each(|patch| print_patch(printer, patch))?;
+        }
+        for (kind, notes) in [("warning", &plan.warnings), ("conflict", &plan.conflicts)] {
+            (notes.iter()).try_for_each(|note| printer.print_line(format_note(kind, note)))?;
+        }
+        match (&report, new_message) {
+            (Some(report), Some(new_message)) => {
+                let files = format_count(patches.len(), "file");
+                printer.print_line(format!(
+                    "Reverted {files}; `cdg revert {new_message}` undoes that."
+                ))?;
+                print_checkout(printer, report)
+            }
+            _ if has_conflicts => printer.print_line(
+                "Nothing was changed. Revert the later edits first, or name the other files.",
+            ),
+            _ if patches.is_empty() => printer.print_line("Nothing to revert."),
+            _ => Ok(()),
+        }
+    })?;
+    Ok(if has_conflicts {
+        ExitCode::FAILURE
+    } else {
+        ExitCode::SUCCESS
+    })
+}
