@@ -257,8 +257,9 @@ def check_resume_reaches_the_model(workspace: Workspace) -> None:
         workspace.run_cdg("resume", "shop/tax", "../resumed")
         resumed = copy.copy(workspace)
         resumed.root = workspace.root.with_name("resumed")
-        runs = [functools.partial(resumed.run_agent, agent) for agent in MODELS]
-        for run_agent in [resumed.run_claude, *runs]:
+        runs: list[Callable[[Reply], str]] = [resumed.run_claude]
+        runs += [functools.partial(resumed.run_agent, agent) for agent in MODELS]
+        for run_agent in runs:
             workspace.model.requests.clear()
             run_agent(Reply("Nothing."))
             assert "heron" in "".join(workspace.model.requests), run_agent

@@ -22,6 +22,7 @@ pub const IGNORE_FILE_NAME: &str = ".gitignore";
 const DEFAULT_RULES: &str = "\
 .env\n.env.*\n!.env.example\n!.env.sample\n!.env.template\n\
 /.claude/settings.local.json\n/.codex/hooks.json\n.DS_Store\n\
+/.github/hooks/cdg.json\n/.gemini/settings.json\n/.opencode/plugins/cdg.js\n\
 *~\n.*.sw?\n.#*\n\\#*#\n4913\n*.tmp\n*.tmp.[0-9]*\n*.crswap\n*___jb_???___\n.goutputstream-*\n";
 
 /// The rules that apply inside one directory. They are compiled on first use, because most scans

@@ -144,6 +144,7 @@ fn a_resumed_thread_gives_each_conversation_its_messages_and_stays_on_a_fork() {
     agent.submit_prompt("the codeword is\nheron");
     agent.run_edit("t1", "tax.py", "7", "9");
     origin.run_cdg("sync");
+    origin.run_shell("mkdir -p ~/.copilot ~/.gemini ~/.config/opencode");
     let outside = origin.get_sibling("");
     assert!(
         outside
@@ -175,5 +176,7 @@ fn a_resumed_thread_gives_each_conversation_its_messages_and_stays_on_a_fork() {
     assert!(!origin.read_file("tax.py").contains("11"));
     origin.run_cdg("merge continued");
     assert!(origin.read_file("tax.py").contains("11"));
-    assert!(!origin.root.join(".claude").exists());
+    for name in [".claude", ".github", ".gemini", ".opencode"] {
+        assert!(resumed.root.join(name).exists() && !origin.root.join(name).exists());
+    }
 }
