@@ -123,6 +123,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Sandboxes: delegated tokens and launched commands](sandboxes.md)
 - [More agents, and each message's model](agent-adapters.md)
 - [Reverting a prompt, and resuming a thread](revert-and-resume.md)
+- [Starting a cluster on empty volumes](empty-volumes.md)
 - [Sign-on and the audit log](sign-on-and-audit.md)
 - [Searching a project on the nodes](redaction-scan.md)
 - [Finding what to redact](redaction-search.md)

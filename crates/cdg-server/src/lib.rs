@@ -16,6 +16,7 @@ mod admin_token;
 pub mod audit;
 mod authenticator;
 pub mod backup;
+pub mod bootstrap;
 mod budget;
 mod certificates;
 mod client;

@@ -125,6 +125,8 @@ pub struct ClusterDirectory {
     path: PathBuf,
     record: ClusterRecord,
     suspended_tokens: Vec<TokenHash>,
+    /// Replaces `node-ID` for the one member whose files are written, if `path` is a read-only copy.
+    volume_directory: Option<PathBuf>,
 }
 
 impl ClusterDirectory {
@@ -137,6 +139,7 @@ impl ClusterDirectory {
             path: path.to_owned(),
             record: read_toml_file(&path.join(RECORD_FILE))?,
             suspended_tokens: Vec::new(),
+            volume_directory: None,
         })
     }
 
@@ -206,6 +209,7 @@ impl ClusterDirectory {
             path: path.to_owned(),
             record,
             suspended_tokens: Vec::new(),
+            volume_directory: None,
         };
         cluster.check_unused()?;
 
@@ -285,7 +289,7 @@ impl ClusterDirectory {
     }
 
     pub fn get_node_directory(&self, id: NodeId) -> PathBuf {
-        self.path.join(format!("node-{id}"))
+        (self.volume_directory.clone()).unwrap_or_else(|| self.path.join(format!("node-{id}")))
     }
 
     pub fn get_config_path(&self, id: NodeId) -> PathBuf {
@@ -396,6 +400,55 @@ impl ClusterDirectory {
             Some(member) => self.write_node_files(member),
             None => Ok(()),
         }
+    }
+
+    /// Writes or updates the files of the member with `address` in `directory`, except its data. Returns
+    /// the path of its configuration.
+    pub fn write_volume_files(
+        mut self,
+        address: &NodeAddress,
+        directory: &Path,
+    ) -> Result<PathBuf, ServerError> {
+        let members = self.list_members();
+        let Some(id) =
+            (members.iter()).find_map(|member| (member.address == *address).then_some(member.id))
+        else {
+            let addresses = Vec::from_iter(members.iter().map(|member| member.address.to_string()));
+            return Err(ServerError::InvalidConfig(format!(
+                "{} has no member {address}, only {}; `cdg cluster add-node` adds one",
+                self.path.display(),
+                addresses.join(", ")
+            )));
+        };
+        self.volume_directory = Some(directory.to_owned());
+        let path = self.get_config_path(id);
+        if path.exists() {
+            let config = Config::load(&path)?;
+            if (config.get_cluster_id(), config.restore_id, config.node_id)
+                != (self.get_cluster_id(), self.record.restore_id, id)
+            {
+                return Err(ServerError::InvalidConfig(format!(
+                    "{} belongs to node {} of cluster {}, or to another restore, and not to node {id} of cluster {}",
+                    directory.display(),
+                    config.node_id,
+                    config.get_cluster_id(),
+                    self.get_cluster_id()
+                )));
+            }
+        }
+        self.create_node_directory(id)?;
+        if let Some(secrets) = read_rotated_secrets(&self.path)? {
+            write_toml_file(&directory.join(SECRET_FILE), &secrets)?;
+        }
+        if self.record.tls_mode == TlsMode::Supplied {
+            for name in [NODE_CERTIFICATE_FILE, NODE_KEY_FILE, CA_CERTIFICATE_FILE] {
+                write_private_file(
+                    &directory.join(name),
+                    read_text_file(&self.path.join(name))?,
+                )?;
+            }
+        }
+        Ok(path)
     }
 
     /// Gives the file at `path` the current administrator token and members, and keeps its other settings.

@@ -68,6 +68,8 @@ pub enum ClusterCommand {
     Status(status::Arguments),
     /// Create the node directories of a new cluster on separate machines
     Init(create::InitArguments),
+    /// Start a new cluster whose nodes wait on empty volumes. Run it once, beside one of them
+    Bootstrap(serve::BootstrapArguments),
     /// Create the node directories of a new cluster from a backup
     Restore(create::RestoreArguments),
     /// Create the directory of a new node and make the node a member
@@ -103,6 +105,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             ClusterCommand::Up(arguments) => up::run_local_cluster(arguments),
             ClusterCommand::Status(arguments) => status::print_status(arguments),
             ClusterCommand::Init(arguments) => create::initialize_cluster(arguments),
+            ClusterCommand::Bootstrap(arguments) => serve::run_bootstrap(arguments),
             ClusterCommand::Restore(arguments) => create::restore_cluster(arguments),
             ClusterCommand::AddNode(arguments) => membership::add_node(arguments),
             ClusterCommand::RemoveNode(arguments) => membership::remove_node(arguments),

@@ -7,9 +7,11 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use cdg_server::WorkerCommandFactory;
+use cdg_server::bootstrap::{bootstrap_cluster, can_start_node};
 use cdg_server::config::{Config, LogConfig, LogFormat};
+use cdg_server::provision::ClusterDirectory;
 use cdg_server::site::{SiteConfig, run_site_node};
+use cdg_server::{NodeAddress, WorkerCommandFactory};
 use parking_lot::Mutex;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
@@ -20,14 +22,75 @@ use super::signals::StopSignal;
 /// Further lines are dropped while nothing reads standard error, so that logging never blocks a node.
 const MAX_QUEUED_LOG_LINE_COUNT: usize = 16_384;
 const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+const WAIT_INTERVAL: Duration = Duration::from_millis(500);
+const WAIT_LOG_ATTEMPT_COUNT: u64 = 120;
 
 static LOG_WRITER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The node's TOML file, as written by `cdg cluster init`
+    #[arg(
+        long,
+        required_unless_present = "cluster_dir",
+        conflicts_with = "cluster_dir"
+    )]
+    config: Option<PathBuf>,
+    /// A copy of the files, without the node directories, that `cdg cluster init` wrote
+    #[arg(long, requires_all = ["node_dir", "address"])]
+    cluster_dir: Option<PathBuf>,
+    /// With --cluster-dir: the node's own directory, which may be empty
+    #[arg(long, requires = "cluster_dir")]
+    node_dir: Option<PathBuf>,
+    /// With --cluster-dir: the node's address, as given to `cdg cluster init` or `add-node`
+    #[arg(long, requires = "cluster_dir", value_name = "HOST:PORT")]
+    address: Option<NodeAddress>,
+}
+
+#[derive(clap::Args)]
+pub struct BootstrapArguments {
+    /// The --node-dir of one waiting node
     #[arg(long)]
-    config: PathBuf,
+    node_dir: PathBuf,
+}
+
+impl Arguments {
+    fn prepare_config(&self) -> Result<PathBuf> {
+        match (&self.cluster_dir, &self.node_dir, &self.address) {
+            (Some(cluster), Some(node), Some(address)) => {
+                Ok(ClusterDirectory::open(cluster)?.write_volume_files(address, node)?)
+            }
+            _ => self.config.clone().context("--config is required"),
+        }
+    }
+}
+
+pub fn run_bootstrap(arguments: BootstrapArguments) -> Result<()> {
+    let config = Config::load(&arguments.node_dir.join("cdg.toml"))?;
+    bootstrap_cluster(&config)?;
+    println!(
+        "Created cluster {}. Its waiting nodes start now.",
+        config.get_cluster_id()
+    );
+    Ok(())
+}
+
+/// Returns `false` if a signal has ended the wait.
+fn wait_for_cluster(config: &Config, stop_signal: &mut StopSignal) -> Result<bool> {
+    for attempt_count in 0_u64.. {
+        if can_start_node(config)? {
+            break;
+        }
+        if attempt_count.is_multiple_of(WAIT_LOG_ATTEMPT_COUNT) {
+            tracing::warn!(
+                "this node has no data, and no other node is running; if the cluster is new, run `cdg cluster bootstrap` once, and otherwise start another node or restore a backup"
+            );
+        }
+        if stop_signal.wait_for_signal(WAIT_INTERVAL) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
@@ -43,12 +106,17 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
         flush_log();
         std::process::abort();
     }));
-    let result = if let Some(config) = SiteConfig::load(&arguments.config)? {
+    let config_path = arguments.prepare_config()?;
+    let result = if let Some(config) = SiteConfig::load(&config_path)? {
         install_logger(&config.log)?;
         run_site_node(&config, stop_signal.receive_signal())
     } else {
-        let config = Config::load(&arguments.config)?;
+        let config = Config::load(&config_path)?;
         install_logger(&config.log)?;
+        if arguments.cluster_dir.is_some() && !wait_for_cluster(&config, &mut stop_signal)? {
+            flush_log();
+            return Ok(ExitCode::SUCCESS);
+        }
         cdg_server::run_server(
             &config,
             create_worker_factory("serve-viewer")?,

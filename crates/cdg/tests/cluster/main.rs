@@ -3,6 +3,7 @@
 mod audit;
 mod backup;
 mod backup_faults;
+mod bootstrap;
 mod caches;
 mod credentials;
 mod delegation;

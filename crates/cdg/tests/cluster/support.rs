@@ -153,7 +153,11 @@ impl StandaloneNode {
         command
             .args(["serve", "--config"])
             .arg(node_directory.join("cdg.toml"));
-        command.stderr(std::fs::File::create(node_directory.join("node.log")).unwrap());
+        Self::start_command(command, &node_directory.join("node.log"))
+    }
+
+    pub fn start_command(mut command: Command, log_path: &Path) -> Self {
+        command.stderr(std::fs::File::create(log_path).unwrap());
         Self(spawn_server(command).unwrap())
     }
 }
