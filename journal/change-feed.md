@@ -1,0 +1,69 @@
+# The change feed
+
+## Problem
+
+The work of backups and of the index followed the stored history. Measured on 9555b9f6, with one node and threads from `cdg-bench fleet --mode dormant`:
+
+| Before | 100,000 threads | 1M threads |
+| --- | --- | --- |
+| Backup without changes: CPU time of the node; of the command | 0.45 s; 0.12 s | 6.4 s; 1.1 s |
+| Index worker's heap: peak; at rest | 80; 63 MiB | 423; 350 MiB |
+| Restart: until no shard is missing; CPU time of node and worker | 2.9 s; 1.3 s | 37 s; 15 s |
+
+The worker also paused for 50 times its work under load, and a thread that never paused was never indexed.
+
+## Where the feed lives
+
+The options were compared on paper.
+
+| Option | Outcome |
+| --- | --- |
+| Each node derives it when it flushes | A cursor would belong to one disk, and a backup reads whichever node leads. |
+| Each replica derives it when it applies an entry | A catch-up by journal copies only the keys of the batches, so it would lose marks. |
+| One sequence number for each thread, with the old one deleted | It needs a read in each write, and covers no blob or token. |
+| **The leader adds a mark to the batch, once for each group of keys and epoch** | Chosen. Replication, transfers and repairs need no change. It costs a hash lookup for each write. |
+
+Marks are never deleted, so a cursor of any age stays valid. A thread that is active for eight hours gets about 100. A leader of 0.3.1 writes none, so the feed starts
+with cluster version 4. The scan of a catalog therefore remains, for version 3 and for first builds, but in pages.
+
+## Backups
+
+The first design read the feed once, at the start. That is wrong in two ways, which were found before any run.
+
+1. A page that is skipped is then older than the pages before it. An entry could be copied without the later keys that it needs. So the feed is read again after each scan,
+   before a page is skipped. `unchanged_pages_are_no_older_than_the_scans_before_them` keeps the case.
+2. A disk can return to a point after the cursor, but before writes that the backup has copied. Their marks vanish with them. So a generation also records an epoch from after its last scan.
+
+A backup starts an epoch by an empty write. Otherwise each run would read the changes of up to five minutes again.
+
+| CPU time of the node; of the command, s | Before, 1M threads | 1M threads | 10M threads |
+| --- | --- | --- | --- |
+| First backup | 6.8; 1.0 | 6.9; 1.2 | 47; 11 |
+| No change | 6.4; 1.1 | 0.34; 0.55 | 2.5; 1.0 |
+| 10 new threads | | | 3.0; 1.9 |
+| 1,000 new threads | 10.8; 4.3 | 7.4; 4.3 | 12.8; 5.3 |
+
+The last row gains little at 1M threads, where 1,000 threads in 256 shards mark 1,032 of 1,536 pages. A thread's mark covers four key ranges, and the node reads a whole MiB for each scan.
+
+## The index
+
+The worker now keeps only outdated threads, up to a limit, and reads the revision of any other from the index itself. Its checkpoint saves the pending threads with the cursors.
+Advancing a cursor only when nothing is pending would be simpler, but one thread that fails or never pauses would stop it for ever.
+
+| Change | Gain |
+| --- | --- |
+| Only outdated threads in memory | At 1M threads, a peak heap of 108 MiB instead of 423, and 5 MiB after a restart instead of 242. With 10M threads, 600 MiB when the rebuild was stopped after 2.7M. |
+| Cursors | A restart at 1M threads takes 0.2 s of CPU time instead of 15 s. |
+| Half of a core under load, and a deadline for threads that keep changing | A new prompt was searchable after 4.5 to 9.8 s beside 60,000 deltas/s and a rebuild of 10M threads. The old code was not run on that load, and the cost in upload latency was not measured. |
+| Reading the logs of 128 small threads in one round trip | Not shown. The indexing thread was busy for a third of the time, and round trips were the guess. The rate stayed near 1,800 threads/s, and `schedstat` then showed twice as much time in the run queue as on a core. |
+
+All runs were on a machine with a load of 90 to 150, with the worker's priority raised from 19 to 0, and to -8 for most of the run with 10M threads.
+
+## What stands in the way
+
+- **Lag at peak load.** Each pass extracts a whole thread on one core, and only 256 documents stay in memory. At 60,000 deltas/s the rebuild beside it fell from 4,000 to 400 threads/s,
+  so the live threads took nearly the whole share. The peak is 20 times that. Small threads come first, so they should stay fresh, but large ones need an incremental extraction.
+- **A rebuild** takes 0.3 ms of CPU time for each small thread, and reads every catalog once before a shard answers.
+- **An erasure** rewrites every index segment that has any replaced record.
+- **A backup** still parses each kept manifest and lists all page files, and verifies a thirtieth of the pages.
+- **Not built:** object storage, redaction without a scan of every thread, and usage and retention.
