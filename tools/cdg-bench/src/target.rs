@@ -99,7 +99,10 @@ impl TargetArguments {
         };
         let cluster = Cluster::start_with(self.program.find_cdg_program()?, options)?;
         cluster.wait_until_healthy()?;
-        let endpoint = cluster.get_endpoint();
+        let mut endpoint = cluster.get_endpoint();
+        if let Ok(address) = std::env::var("CDG_CACHE") {
+            endpoint = endpoint.with_variable("CDG_CACHE", &address);
+        }
         let config = ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token);
         Ok(Target {
             endpoint,
