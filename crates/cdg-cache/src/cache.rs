@@ -90,6 +90,8 @@ struct Waiter {
     connection: ConnectionId,
     /// Whether it was asked to fill the block.
     is_asked: bool,
+    /// Whether it has no room for the block yet.
+    is_prefetch: bool,
 }
 
 #[derive(Default)]
@@ -205,7 +207,7 @@ impl Cache {
                 self.request_count -= 1;
                 return Some(CacheFrame::Block(block.clone()));
             }
-            self.add_waiter(connection, id, BlockRoute::new());
+            self.add_waiter(connection, id, BlockRoute::new(), false);
         }
     }
 
@@ -230,20 +232,35 @@ impl Cache {
         if is_peer {
             state.activity_ms = self.now_ms;
         }
+        let may_request = !is_peer
+            && state.waiting_count + state.queue.len() < MAX_CLIENT_REQUEST_COUNT
+            && self.request_count < MAX_REQUEST_COUNT;
         match frame {
             CacheFrame::Get {
                 id,
                 route,
                 can_fill,
-            } if !is_peer
-                && state.waiting_count + state.queue.len() < MAX_CLIENT_REQUEST_COUNT
-                && self.request_count < MAX_REQUEST_COUNT =>
-            {
+            } if may_request => {
                 state.is_replica = can_fill;
+                let mut waiters = (self.pending.get_mut(&id).into_iter())
+                    .flat_map(|pending| &mut pending.waiters);
+                if let Some(waiter) =
+                    waiters.find(|waiter| waiter.connection == connection && waiter.is_prefetch)
+                {
+                    waiter.is_prefetch = false;
+                    return;
+                }
                 self.request_count += 1;
                 match self.store.get_block(&id) {
                     Some(_) => self.queue_frame(connection, QueuedFrame::Block(id)),
-                    None => self.add_waiter(connection, id, route),
+                    None => self.add_waiter(connection, id, route, false),
+                }
+            }
+            CacheFrame::Prefetch { id, route } if may_request => {
+                state.is_replica = true;
+                if self.store.get_block(&id).is_none() {
+                    self.request_count += 1;
+                    self.add_waiter(connection, id, route, true);
                 }
             }
             CacheFrame::Block(block) => {
@@ -269,7 +286,13 @@ impl Cache {
         }
     }
 
-    fn add_waiter(&mut self, connection: ConnectionId, id: BlockId, route: BlockRoute) {
+    fn add_waiter(
+        &mut self,
+        connection: ConnectionId,
+        id: BlockId,
+        route: BlockRoute,
+        is_prefetch: bool,
+    ) {
         let Some(state) = self.connections.get_mut(&connection) else {
             return;
         };
@@ -278,6 +301,7 @@ impl Cache {
         pending.waiters.push(Waiter {
             connection,
             is_asked: false,
+            is_prefetch,
         });
         if pending.waiters.len() == 1 || (pending.source.is_none() && state.is_replica) {
             pending.route = route;
@@ -292,11 +316,16 @@ impl Cache {
         };
         self.store
             .insert_block(block, self.get_clock_ms(), self.config.max_bytes);
-        for Waiter { connection, .. } in pending.waiters {
+        for Waiter {
+            connection,
+            is_prefetch,
+            ..
+        } in pending.waiters
+        {
             if let Some(state) = self.connections.get_mut(&connection) {
                 state.waiting_count -= 1;
             }
-            match connection == sender {
+            match is_prefetch || connection == sender {
                 true => self.request_count -= 1,
                 false => self.queue_frame(connection, QueuedFrame::Block(id)),
             }

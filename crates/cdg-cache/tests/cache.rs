@@ -114,6 +114,36 @@ fn one_replica_fills_a_block_for_all() {
 }
 
 #[test]
+fn prefetched_block_is_sent_once_and_only_on_request() {
+    let (mut fixture, block) = (Fixture::new(1 << 20), create_block(1));
+    let [filler, early, late] = [(); 3].map(|()| fixture.add_client());
+    for connection in [filler, early, late] {
+        let (id, route) = (block.get_id(), Vec::new());
+        fixture
+            .cache
+            .handle_frame(connection, CacheFrame::Prefetch { id, route });
+    }
+    assert_eq!(
+        fixture.take_frames(filler),
+        [CacheFrame::Fill(block.get_id())]
+    );
+    fixture
+        .cache
+        .handle_frame(early, create_request(&block, &[], true));
+    fixture.supply_block(filler, &block);
+    assert_eq!(fixture.take_frames(late), []);
+    fixture
+        .cache
+        .handle_frame(late, create_request(&block, &[], true));
+    for connection in [early, late] {
+        assert_eq!(
+            fixture.take_frames(connection),
+            [CacheFrame::Block(block.clone())]
+        );
+    }
+}
+
+#[test]
 fn route_is_tried_in_order_and_only_within_the_peer_networks() {
     let (mut fixture, block) = (Fixture::new(1 << 20), create_block(1));
     let outside = SocketAddr::from(([10, 0, 1, 2], 7410));
@@ -235,7 +265,14 @@ fn random_frames_leave_nothing_behind_their_connections() {
             );
             let cache = &mut fixture.cache;
             match random.random_range(0..20) {
-                0..7 => cache.handle_frame(
+                0..2 => cache.handle_frame(
+                    connection,
+                    CacheFrame::Prefetch {
+                        id: block.get_id(),
+                        route,
+                    },
+                ),
+                2..7 => cache.handle_frame(
                     connection,
                     create_request(block, &route, connection % 3 > 0),
                 ),

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use cdg_wire::blocks::{BlockId, BlockKey, BlockReference, CacheIdentity, SealedBlock};
+use cdg_wire::blocks::{BlockId, BlockReference, CacheIdentity, SealedBlock};
 use cdg_wire::cache_frame::{CACHE_HEARTBEAT_INTERVAL_MS, CACHE_SCHEME, CacheDecoder, CacheFrame};
 use cdg_wire::{ClientFrame, ItemContent, ServerFrame};
 
@@ -18,14 +18,22 @@ use super::{Cause, ClientOutput, SocketId, SyncError};
 const SILENCE_TIMEOUT_MS: u64 = 1000;
 /// A longer interval between two turns was spent in the store, or was a pause of this process.
 const MAX_STEP_MS: u64 = 2 * CACHE_HEARTBEAT_INTERVAL_MS;
+/// The cache holds the blocks beyond this size, because each new page of memory costs a replica more
+/// than its decryption.
+const WINDOW_BYTES: usize = 3 << 20;
 
 /// The payload of a queued frame.
 struct AwaitedBlock {
-    id: BlockId,
-    key: BlockKey,
+    reference: Box<BlockReference>,
     content: Option<SealedBlock>,
     /// Whether the host was asked for it.
     is_requested: bool,
+}
+
+fn get_block_bytes(block: &Option<AwaitedBlock>) -> usize {
+    block
+        .as_ref()
+        .map_or(0, |block| block.reference.byte_count as usize)
 }
 
 pub struct CacheConnection {
@@ -48,6 +56,9 @@ pub struct CacheConnection {
     /// The reference that applies to the host's next frame.
     reference: Option<Box<BlockReference>>,
     queue: VecDeque<(ServerFrame, Option<AwaitedBlock>)>,
+    /// The number of frames at its front whose blocks the cache may send, and the size of those.
+    window_count: usize,
+    window_bytes: usize,
     /// The time of the last turn, if that ended with nothing to do but to wait for the cache.
     wait_start_ms: Option<u64>,
     silence_ms: u64,
@@ -70,6 +81,8 @@ impl CacheConnection {
             encoded_blocks: Vec::new(),
             reference: None,
             queue: VecDeque::new(),
+            window_count: 0,
+            window_bytes: 0,
             wait_start_ms: Some(transport.now_ms),
             silence_ms: 0,
             speed: SpeedCheck::new(),
@@ -102,7 +115,7 @@ impl CacheConnection {
             .queue
             .iter_mut()
             .filter_map(|(_, block)| block.as_mut()))
-        .filter(move |block| block.id == id && block.content.is_none())
+        .filter(move |block| block.reference.id == id && block.content.is_none())
     }
 
     /// Returns the size of `block`, or 0 if no frame waits for it.
@@ -157,6 +170,7 @@ impl CacheConnection {
         while let Some(frame) = host.take_frame()? {
             self.add_host_frame(now_ms, frame)?;
         }
+        self.fill_window();
         // Bytes that complete no greeting or block are no reason to keep waiting for the first frame.
         let is_greeting_late = self.identity.is_none() && self.speed.is_late();
         if self.silence_ms >= SILENCE_TIMEOUT_MS || is_greeting_late {
@@ -166,7 +180,7 @@ impl CacheConnection {
         if let Some(id) = self
             .get_blocking_block()
             .filter(|block| !block.is_requested)
-            .map(|block| block.id)
+            .map(|block| block.reference.id)
         {
             match self.speed.check_speed(now_ms, id) {
                 Verdict::Wait => {}
@@ -208,23 +222,44 @@ impl CacheConnection {
             }
             (frame, None) => self.queue.push_back((frame, None)),
             (frame, Some(reference)) => {
-                let BlockReference { id, key, route } = *reference;
-                CacheFrame::Get {
-                    id,
-                    route,
-                    can_fill: true,
-                }
-                .encode(&mut self.output);
+                let (id, route) = (reference.id, reference.route.clone());
                 let block = AwaitedBlock {
-                    id,
-                    key,
+                    reference,
                     content: None,
                     is_requested: false,
                 };
                 self.queue.push_back((frame, Some(block)));
+                self.fill_window();
+                if self.window_count < self.queue.len() {
+                    CacheFrame::Prefetch { id, route }.encode(&mut self.output);
+                }
             }
         }
         Ok(())
+    }
+
+    /// Asks the cache for the next blocks, up to [`WINDOW_BYTES`].
+    fn fill_window(&mut self) {
+        while self.window_bytes < WINDOW_BYTES
+            && let Some((_, block)) = self.queue.get(self.window_count)
+        {
+            self.window_count += 1;
+            self.window_bytes += get_block_bytes(block);
+            if let Some(AwaitedBlock {
+                reference,
+                content: None,
+                ..
+            }) = block
+            {
+                let (id, route, can_fill) = (reference.id, reference.route.clone(), true);
+                CacheFrame::Get {
+                    id,
+                    route,
+                    can_fill,
+                }
+                .encode(&mut self.output);
+            }
+        }
     }
 
     /// Returns the host's next frame, if its payload has arrived.
@@ -232,9 +267,12 @@ impl CacheConnection {
         while self.get_blocking_block().is_none()
             && let Some((mut frame, block)) = self.queue.pop_front()
         {
+            self.window_count -= 1;
+            self.window_bytes -= get_block_bytes(&block);
+            self.fill_window();
             match (
                 &mut frame,
-                block.and_then(|block| Some((block.content?, block.key))),
+                block.and_then(|block| Some((block.content?, block.reference.key))),
             ) {
                 (ServerFrame::CreditRequest(byte_count), None) => {
                     host.send_frame(&ClientFrame::Credit(*byte_count));

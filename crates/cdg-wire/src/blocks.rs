@@ -1,7 +1,7 @@
 //! Blocks: encrypted parts of a download, which are named by hash and so may come from any source.
 //!
 //! ```text
-//! reference = id key route
+//! reference = id key varint(byte_count) route
 //! route     = count address*
 //! address   = (4 ip{4} | 6 ip{16}) port
 //! ```
@@ -14,7 +14,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use bytes::{Bytes, BytesMut};
 use cdg_delta::DecodeError;
-use cdg_delta::binary::Reader;
+use cdg_delta::binary::{Reader, write_varint};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +100,8 @@ pub type BlockRoute = Vec<SocketAddr>;
 pub struct BlockReference {
     pub id: BlockId,
     pub key: BlockKey,
+    /// The size of the plaintext.
+    pub byte_count: u32,
     pub route: BlockRoute,
 }
 
@@ -107,6 +109,7 @@ impl BlockReference {
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         output.extend_from_slice(&self.id.0);
         output.extend_from_slice(&self.key.0);
+        write_varint(output, self.byte_count.into());
         write_route(output, &self.route);
     }
 
@@ -114,6 +117,7 @@ impl BlockReference {
         Ok(Self {
             id: BlockId(reader.read_array()?),
             key: BlockKey(reader.read_array()?),
+            byte_count: reader.read_u32()?,
             route: read_route(reader)?,
         })
     }

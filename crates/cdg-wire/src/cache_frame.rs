@@ -38,6 +38,7 @@ mod tag {
     pub const FILL: u8 = 4;
     pub const MISSING: u8 = 5;
     pub const HEARTBEAT: u8 = 6;
+    pub const PREFETCH: u8 = 7;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +49,11 @@ pub enum CacheFrame {
         id: BlockId,
         route: BlockRoute,
         can_fill: bool,
+    },
+    /// As a replica's [`Self::Get`], but the cache keeps the block until that follows.
+    Prefetch {
+        id: BlockId,
+        route: BlockRoute,
     },
     /// Answers [`Self::Get`] or [`Self::Fill`]. The ciphertext is followed by its ID.
     Block(SealedBlock),
@@ -85,6 +91,11 @@ impl CacheFrame {
                 head.extend(id.0.into_iter().chain([(*can_fill).into()]));
                 write_route(&mut head, route);
                 tag::GET
+            }
+            Self::Prefetch { id, route } => {
+                head.extend(id.0);
+                write_route(&mut head, route);
+                tag::PREFETCH
             }
             Self::Block(block) => {
                 (ciphertext, tail) = (block.get_ciphertext().clone(), block.get_id().0.into());
@@ -129,6 +140,10 @@ impl CacheFrame {
             tag::GET => Self::Get {
                 id: BlockId(reader.read_array()?),
                 can_fill: read_bool(reader)?,
+                route: read_route(reader)?,
+            },
+            tag::PREFETCH => Self::Prefetch {
+                id: BlockId(reader.read_array()?),
                 route: read_route(reader)?,
             },
             tag::FILL => Self::Fill(BlockId(reader.read_array()?)),
@@ -190,6 +205,10 @@ mod tests {
                 can_fill: true,
             },
             CacheFrame::Block(create_block()),
+            CacheFrame::Prefetch {
+                id,
+                route: vec![address],
+            },
             CacheFrame::Fill(id),
             CacheFrame::Missing(id),
             CacheFrame::Heartbeat,

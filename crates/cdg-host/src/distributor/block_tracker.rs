@@ -163,6 +163,7 @@ impl BlockTracker {
         Some(BlockReference {
             id: block.id,
             key: block.key,
+            byte_count: location.get_range().len() as u32,
             route: ancestors.map(|holder| holder.cache.address).collect(),
         })
     }

@@ -22,6 +22,9 @@ use crate::{ConnectionId, ThreadId};
 const SESSIONS_PER_SOURCE: usize = 8;
 /// With this many other sources, the host only supplies them. Its link would limit all their sessions.
 const MIN_SOURCES_WITHOUT_HOST: usize = 7;
+/// A client that lacks files and has a cache counts as this many sessions for the transcript hold. It has
+/// two, and the transcripts of its neighbours take its machine's cores.
+const CACHED_CLIENT_WEIGHT: usize = 4;
 const BALANCE_INTERVAL_MS: u64 = 20;
 /// Sessions move while one source has 1.5 times the downloads of another, plus this many.
 const BALANCE_TOLERANCE: usize = 2;
@@ -136,7 +139,8 @@ impl Distributor {
                 let mut groups = self.group_downloads_by_source(context, threads, thread, stream);
                 if stream == Stream::Entries {
                     let cached_count = self.count_cached_downloads(threads, thread);
-                    let lagging_count = groups.iter().map(Vec::len).sum::<usize>() + cached_count;
+                    let lagging_count = groups.iter().map(Vec::len).sum::<usize>()
+                        + CACHED_CLIENT_WEIGHT * cached_count;
                     self.update_transcript_hold(context, threads, thread, lagging_count);
                 }
                 if groups.iter().any(|group| !group.is_empty()) {
@@ -183,7 +187,7 @@ impl Distributor {
         }
     }
 
-    /// Counts the thread's sessions that lack files and get them through a cache. A client has two.
+    /// Counts the thread's clients that lack files and get them through a cache.
     fn count_cached_downloads(&self, threads: &ThreadTable, id: ThreadId) -> usize {
         let Some(thread) = threads.get(id) else {
             return 0;
@@ -199,7 +203,6 @@ impl Distributor {
                     .is_empty()
         })
         .count()
-            * 2
     }
 
     /// Lists, for each source index, the thread's sessions that lack some of `stream`.

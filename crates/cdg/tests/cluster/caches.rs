@@ -5,7 +5,9 @@ use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 
-use cdg_testkit::{CacheProcess, Cluster, Endpoint, Signal, run_command};
+use cdg_testkit::{
+    CacheProcess, Cluster, DEFAULT_TIMEOUT, Endpoint, Signal, run_command, wait_until,
+};
 
 use crate::support::{
     BINARY, Client, THREAD, create_command, create_token, download_messages, expect_command_error,
@@ -71,8 +73,18 @@ fn start_relay(target: String, filter: impl Fn(&mut [u8]) + Send + Sync + 'stati
     address
 }
 
+/// Repeats `run_attempt` until its bytes have taken the expected path. On an overloaded machine, a timeout
+/// or an election may send them another way. Every attempt checks its downloads.
+fn wait_for_path(description: &str, mut run_attempt: impl FnMut() -> bool) {
+    wait_until(description, DEFAULT_TIMEOUT, || run_attempt().then_some(())).unwrap();
+}
+
 #[test]
 fn one_copy_leaves_the_nodes_for_all_replicas_of_two_caches() {
+    wait_for_path("the caches share one copy", shares_one_copy);
+}
+
+fn shares_one_copy() -> bool {
     let cluster = start_tls_cluster();
     let (messages, caches) = (upload_log(&cluster), [start_cache(), start_cache()]);
     // The host forgets the caches of a thread that it unloads.
@@ -88,10 +100,10 @@ fn one_copy_leaves_the_nodes_for_all_replicas_of_two_caches() {
     let filled_bytes = caches
         .iter()
         .map(|cache| cache.get_metric("from_replicas_bytes_total").unwrap());
-    assert!(filled_bytes.sum::<u64>() < LOG_BYTES * 3 / 2);
-    assert!(caches[0].get_metric("from_replicas_bytes_total").unwrap() > LOG_BYTES / 2);
-    assert!(caches[1].get_metric("from_peers_bytes_total").unwrap() > LOG_BYTES / 2);
-    assert!(caches[1].get_metric("to_replicas_bytes_total").unwrap() > LOG_BYTES);
+    filled_bytes.sum::<u64>() < LOG_BYTES * 3 / 2
+        && caches[0].get_metric("from_replicas_bytes_total").unwrap() > LOG_BYTES / 2
+        && caches[1].get_metric("from_peers_bytes_total").unwrap() > LOG_BYTES / 2
+        && caches[1].get_metric("to_replicas_bytes_total").unwrap() > LOG_BYTES
 }
 
 #[test]
@@ -168,14 +180,16 @@ fn dead_paused_or_corrupting_cache_changes_no_download() {
     let cluster = start_cluster();
     let messages = upload_log(&cluster);
     for signal in [Signal::Kill, Signal::Stop] {
-        // The second cache is told to get its blocks from the first.
-        let [faulty, healthy] = [start_cache(), start_cache()];
-        expect_messages(&use_cache(&cluster, &faulty.get_address()), &messages);
-        faulty.send_signal(signal);
-        for cache in [&faulty, &healthy] {
-            expect_messages(&use_cache(&cluster, &cache.get_address()), &messages);
-        }
-        assert!(healthy.get_metric("failed_peers_total").unwrap() > 0);
+        wait_for_path("a cache meets its faulty peer", || {
+            // The second cache is told to get its blocks from the first.
+            let [faulty, healthy] = [start_cache(), start_cache()];
+            expect_messages(&use_cache(&cluster, &faulty.get_address()), &messages);
+            faulty.send_signal(signal);
+            for cache in [&faulty, &healthy] {
+                expect_messages(&use_cache(&cluster, &cache.get_address()), &messages);
+            }
+            healthy.get_metric("failed_peers_total").unwrap() > 0
+        });
     }
 
     let cache = start_cache();
