@@ -52,7 +52,7 @@ Advancing a cursor only when nothing is pending would be simpler, but one thread
 
 | Change | Gain |
 | --- | --- |
-| Only outdated threads in memory | At 1M threads, a peak heap of 108 MiB instead of 423, and 5 MiB after a restart instead of 242. With 10M threads, 600 MiB when the rebuild was stopped after 2.7M. |
+| Only outdated threads in memory | At 1M threads, a peak heap of 108 MiB instead of 423, and 5 MiB after a restart instead of 242. With 10M threads, 155 MiB after the first 2.7M; that rebuild was not finished. |
 | Cursors | A restart at 1M threads takes 0.2 s of CPU time instead of 15 s. |
 | Half of a core under load, and a deadline for threads that keep changing | A new prompt was searchable after 4.5 to 9.8 s beside 60,000 deltas/s and a rebuild of 10M threads. The old code was not run on that load, and the cost in upload latency was not measured. |
 | Reading the logs of 128 small threads in one round trip | Not shown. The indexing thread was busy for a third of the time, and round trips were the guess. The rate stayed near 1,800 threads/s, and `schedstat` then showed twice as much time in the run queue as on a core. |
@@ -61,8 +61,11 @@ All runs were on a machine with a load of 90 to 150, with the worker's priority 
 
 ## What stands in the way
 
-- **Lag at peak load.** Each pass extracts a whole thread on one core, and only 256 documents stay in memory. At 60,000 deltas/s the rebuild beside it fell from 4,000 to 400 threads/s,
-  so the live threads took nearly the whole share. The peak is 20 times that. Small threads come first, so they should stay fresh, but large ones need an incremental extraction.
+- **Large threads miss both targets.** Each pass extracts a whole thread on one core. During 90 s of 60,000 deltas/s, a twentieth of the peak, the rebuild beside it fell from
+  4,000 to 400 threads/s. The hottest threads became due after that load: the worker then finished 43 in four minutes and only one in the last, its heap reached 897 MiB, and a new prompt
+  was not searchable within 70 s. The profile had 44% in `RunTable::find_record` and `Graph::locate_delta`, beside the tracing of line deletions. The first samples, taken before those threads
+  were due, had suggested that small threads stay fresh because they come first. They do not, since a running extraction is never interrupted. Large threads need their own indexing
+  thread for the lag, and an incremental extraction for the memory.
 - **A rebuild** takes 0.3 ms of CPU time for each small thread, and reads every catalog once before a shard answers.
 - **An erasure** rewrites every index segment that has any replaced record.
 - **A backup** still parses each kept manifest and lists all page files, and verifies a thirtieth of the pages.
