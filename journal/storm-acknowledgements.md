@@ -45,6 +45,8 @@ copies, and 0.72 s if it sends one. The clients start 0.13 s before the first up
 | 120 typing replicas: rejoined | 370 | | 395 to 408 |
 | 60 imports of 6 MB: acknowledged | 1,200 | 1,227 | 1,134 to 1,180 |
 
+With ten storms at once on links of 200 MB/s, nine of 10 replicas each are acknowledged in 139 to 373 ms, and one of 110 that connects first in 541 ms.
+
 On real machines, each figure is one run:
 
 | Build | Acknowledged, p99 | Other threads, p99 |

@@ -56,6 +56,7 @@ struct Storm {
 #[derive(Debug, Default)]
 struct Outcome {
     acknowledged_ms: u64,
+    thread_acknowledged_ms: BTreeMap<String, u64>,
     ready_ms: u64,
     rejoined_ms: u64,
     /// The slowest acknowledgement of an edit in another thread of the storm's shard.
@@ -217,6 +218,19 @@ fn run_cached_storm(
     seed: u64,
     cache_count: usize,
     configure: impl Fn(&mut NodeConfig),
+    inject_faults: impl FnMut(&mut Cluster, u64),
+) -> Outcome {
+    let threads = vec![STORM_THREAD.to_owned(); storm.replica_count as usize];
+    run_storm_in_threads(storm, &threads, seed, cache_count, configure, inject_faults)
+}
+
+/// `threads` has the thread of each replica. Several threads need `ends_with_uploads`.
+fn run_storm_in_threads(
+    storm: Storm,
+    threads: &[String],
+    seed: u64,
+    cache_count: usize,
+    configure: impl Fn(&mut NodeConfig),
     mut inject_faults: impl FnMut(&mut Cluster, u64),
 ) -> Outcome {
     let mut cluster = start_cluster(seed, configure);
@@ -260,7 +274,8 @@ fn run_cached_storm(
             }
         }
         for store in stores.take_if(|_| now_ms >= start_ms).into_iter().flatten() {
-            let mut replica = Replica::start(&mut cluster, STORM_THREAD, store, storm.encoding_ms);
+            let thread = &threads[replicas.len() - 1];
+            let mut replica = Replica::start(&mut cluster, thread, store, storm.encoding_ms);
             if let Some(index) = replicas.len().checked_rem(cache_count) {
                 replica
                     .client
@@ -296,10 +311,14 @@ fn run_cached_storm(
         outcome.live_ms = outcome
             .live_ms
             .max(oldest_ms.map_or(0, |saved_ms| now_ms - saved_ms));
-        if replicas
-            .iter()
-            .any(|replica| replica.store.get_unacknowledged_count() > 0)
-        {
+        let mut is_uploading = false;
+        for (replica, thread) in replicas.iter().zip(threads) {
+            if replica.store.get_unacknowledged_count() > 0 {
+                is_uploading = true;
+                (outcome.thread_acknowledged_ms).insert(thread.clone(), elapsed_ms);
+            }
+        }
+        if is_uploading {
             (outcome.acknowledged_ms, outcome.ready_ms) = (elapsed_ms, elapsed_ms);
         } else if storm.ends_with_uploads {
             break;
@@ -442,6 +461,34 @@ fn backlogs_smaller_than_a_piece_wait_and_are_not_refused() {
     assert_eq!(outcome.refusal_count, 0);
     let link_ms = 2 * outcome.uploaded_bytes * 1000 / storm.link_bytes_per_second;
     assert!(outcome.acknowledged_ms < 2 * link_ms, "{outcome:?}");
+}
+
+#[test]
+fn small_storms_do_not_wait_for_a_large_one() {
+    // The replicas of the large storm connect first.
+    let replica_counts = [110, 10, 10, 10, 10, 10, 10, 10, 10, 10];
+    let threads = Vec::from_iter(
+        (replica_counts.iter().enumerate())
+            .flat_map(|(index, &count)| vec![format!("storm/{index}"); count]),
+    );
+    let storm = Storm {
+        replica_count: threads.len() as u64,
+        keystroke_count: 15_000,
+        transcript_bytes: 400_000,
+        encoding_ms: 0,
+        link_bytes_per_second: 200_000_000,
+        ends_with_uploads: true,
+    };
+    let outcome = run_storm_in_threads(storm, &threads, 0, 0, |_| {}, |_, _| {});
+    assert_eq!(outcome.refusal_count, 0);
+    let link_ms = outcome.uploaded_bytes * 1000 / storm.link_bytes_per_second;
+    assert!(outcome.acknowledged_ms < 2 * link_ms, "{outcome:?}");
+    for &acknowledged_ms in outcome.thread_acknowledged_ms.values().skip(1) {
+        assert!(
+            acknowledged_ms < outcome.acknowledged_ms * 9 / 10,
+            "{outcome:?}"
+        );
+    }
 }
 
 #[test]
