@@ -25,11 +25,11 @@ use super::{Payload, ReplicaStore, StoreError};
 
 /// The decoded size of one read. It holds a typical backlog, which compresses best as a whole.
 const READ_BYTES: usize = 8 << 20;
-/// Stored chunks below this decoded size are encoded again, because they compress better together.
-const MIN_UNCHANGED_CHUNK_BYTES: usize = 2 << 20;
-/// A chunk that has this percentage of its read would gain too little from the others.
+/// A larger read is sent as it is stored, because encoding it would take longer than sending it.
+const MAX_REENCODED_BYTES: usize = 4 << 20;
+/// Stored chunks below this percentage of their read are encoded again. They compress better together.
 const MIN_UNCHANGED_PERCENTAGE: usize = 75;
-/// The same for the only chunk of a read. A smaller one probably fits the stream encoding.
+/// The least decoded size of the only chunk of a read that is sent unchanged. A smaller one probably fits the stream encoding.
 const MIN_UNCHANGED_SINGLE_CHUNK_BYTES: usize = 640;
 /// The same for a read of large chunks.
 const MIN_UNCHANGED_BULK_CHUNK_BYTES: usize = 32 << 10;
@@ -187,17 +187,17 @@ impl UploadQueue {
         );
         let is_large = |payload: &&Payload| matches!(payload, Payload::Chunk(chunk) if chunk.as_bytes().len() >= LARGE_CHUNK_BYTES);
         let large_count = payloads.iter().filter(is_large).count();
+        let sizes = payloads.iter().map(|payload| match payload {
+            Payload::Chunk(chunk) => chunk.get_decoded_bytes(),
+            Payload::Runs(runs) => runs.iter().map(get_decoded_bytes).sum(),
+        });
+        let total_bytes: usize = sizes.sum();
         let min_bytes = if payloads.len() == 1 {
             MIN_UNCHANGED_SINGLE_CHUNK_BYTES
-        } else if large_count >= MIN_LARGE_CHUNK_COUNT {
+        } else if large_count >= MIN_LARGE_CHUNK_COUNT || total_bytes > MAX_REENCODED_BYTES {
             MIN_UNCHANGED_BULK_CHUNK_BYTES
         } else {
-            let sizes = payloads.iter().map(|payload| match payload {
-                Payload::Chunk(chunk) => chunk.get_decoded_bytes(),
-                Payload::Runs(runs) => runs.iter().map(get_decoded_bytes).sum(),
-            });
-            (sizes.sum::<usize>() / 100 * MIN_UNCHANGED_PERCENTAGE)
-                .clamp(MIN_UNCHANGED_BULK_CHUNK_BYTES, MIN_UNCHANGED_CHUNK_BYTES)
+            (total_bytes / 100 * MIN_UNCHANGED_PERCENTAGE).max(MIN_UNCHANGED_BULK_CHUNK_BYTES)
         };
         self.partial_uploads.load_record(store);
         self.partial_uploads.remove_acknowledged(&starts);
