@@ -10,11 +10,11 @@ use cdg_client::sync::{ServerConfig, SyncDriver, Until};
 use cdg_client::{Listener, Maintenance, Replica, Store};
 use cdg_core::{HeadViewStatus, Unit};
 use cdg_graph::{DeltaId, Frontier};
-use cdg_testkit::RpcProcess;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::input::Description;
+use super::rpc_connection::RpcConnection;
 use crate::digest::{compute_text_digest, compute_tree_digest};
 use crate::target::{AUTHOR, STEP_TIMEOUT, start_driver};
 
@@ -232,7 +232,7 @@ impl StormClient for LibraryClient {
     }
 }
 
-pub struct RpcClient(RpcProcess);
+pub struct RpcClient(RpcConnection);
 
 impl RpcClient {
     pub fn start(program: &Path, directory: &Path) -> Result<Self> {
@@ -241,7 +241,7 @@ impl RpcClient {
         command
             .args(["rpc", "--thread", &thread, "--store"])
             .arg(directory);
-        let mut client = Self(RpcProcess::start_command(&mut command)?);
+        let mut client = Self(RpcConnection::start(&mut command)?);
         client.get_status().map(|_| client)
     }
 
@@ -263,10 +263,7 @@ impl StormClient for RpcClient {
     }
 
     fn connect(&mut self) -> Result<()> {
-        Ok(self
-            .0
-            .call("connect", json!({"until": "files"}))
-            .map(drop)?)
+        self.0.call("connect", json!({"until": "files"})).map(drop)
     }
 
     fn wait_for_change(&mut self) -> Result<()> {
@@ -281,15 +278,10 @@ impl StormClient for RpcClient {
     /// Reads only the text. The JSON of all spans would be larger than the download, so the state
     /// hash verifies provenance.
     fn verify_files(&mut self, expected: &Description) -> Result<Frontier> {
-        let result = self.0.call("read_files", json!({}))?;
-        let files = result["files"]
-            .as_object()
-            .context("`files` is not an object")?;
-        let digest = compute_text_digest(
-            files
-                .iter()
-                .map(|(path, text)| (&path[..], text.as_str().unwrap_or(""))),
-        );
+        let mut digest = 0u64;
+        let result = self.0.visit_files(|path, text| {
+            digest = digest.wrapping_add(compute_text_digest([(path, text)]));
+        })?;
         ensure!(
             digest.to_string() == expected.text_digest,
             "a replica has wrong text"
@@ -319,13 +311,8 @@ impl StormClient for RpcClient {
     }
 
     fn flush_store(&mut self) -> Result<()> {
-        Ok(self
-            .0
-            .call(
-                "sync",
-                json!({"timeout_ms": STEP_TIMEOUT.as_millis() as u64}),
-            )
-            .map(drop)?)
+        let parameters = json!({"timeout_ms": STEP_TIMEOUT.as_millis() as u64});
+        self.0.call("sync", parameters).map(drop)
     }
 
     fn compute_state_hash(&mut self, version: &[DeltaId]) -> Result<String> {

@@ -11,6 +11,7 @@ mod client;
 mod input;
 pub mod replica;
 mod roofline;
+mod rpc_connection;
 mod sample;
 mod summary;
 mod watch_client;

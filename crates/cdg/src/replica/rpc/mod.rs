@@ -13,6 +13,7 @@ mod error;
 mod event;
 mod fetching;
 mod input;
+mod json_text;
 mod known_lengths;
 mod methods;
 mod output;

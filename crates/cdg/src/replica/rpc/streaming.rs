@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::output::write_json;
+use super::json_text::write_json_text;
 
 /// A smaller object is printed whole, and sorted by name.
 const MAX_UNSTREAMED_BYTES: usize = 4 << 20;
@@ -59,9 +59,10 @@ impl TextObject {
     pub fn add_member(&self, name: &Arc<str>, text: String) {
         let mut bytes = Vec::with_capacity(name.len() + text.len() + text.len() / 8 + 8);
         bytes.push(b',');
-        write_json(&mut bytes, name);
+        write_json_text(&mut bytes, name);
         bytes.push(b':');
-        write_json(&mut bytes, text);
+        write_json_text(&mut bytes, &text);
+        drop(text);
         let state = &mut *self.0.lock();
         let result = match state {
             State::Collecting {
