@@ -175,7 +175,10 @@ impl Chunk {
         verify_checksum(&chunk.bytes[..files_end])?;
         if chunk.has_transcript() || !chunk.is_transcript_separable() {
             verify_checksum(&chunk.bytes[files_end - CHECKSUM_BYTES..])?;
-            chunk.verify_transcript_size(chunk.get_transcript_block()?)?;
+            verify_transcript_size(
+                chunk.get_transcript_block()?,
+                chunk.decoded_transcript_bytes,
+            )?;
         }
         check_limit(
             "decompressed chunk size in bytes",
@@ -183,15 +186,6 @@ impl Chunk {
             MAX_CHUNK_BYTES,
         )?;
         Ok(chunk)
-    }
-
-    fn verify_transcript_size(&self, block: &[u8]) -> Result<(), DecodeError> {
-        match TranscriptColumns::measure_block(block)? == self.get_decoded_transcript_bytes() {
-            true => Ok(()),
-            false => Err(DecodeError::Invalid(
-                "transcript does not have its declared size",
-            )),
-        }
     }
 
     fn parse(bytes: Bytes) -> Result<Self, DecodeError> {
@@ -250,9 +244,7 @@ impl Chunk {
 
     /// Returns the length and the checksum of the files part, which rarely agree for two different ones.
     pub fn get_fingerprint(&self) -> u64 {
-        let checksum = self.get_files_part().last_chunk();
-        let checksum = *checksum.expect("a files part ends with its checksum");
-        u64::from(self.files_end) << 32 | u64::from(u32::from_le_bytes(checksum))
+        u64::from(self.files_end) << 32 | u64::from(u32::from_le_bytes(self.get_files_checksum()))
     }
 
     pub fn get_run_count(&self) -> usize {
@@ -286,7 +278,7 @@ impl Chunk {
     }
 
     /// Returns whether the files part answers all but the reads of messages and times.
-    pub fn is_splittable(&self) -> bool {
+    fn is_splittable(&self) -> bool {
         self.is_transcript_separable() && !self.get_keystroke_block().is_empty()
     }
 
@@ -316,20 +308,18 @@ impl Chunk {
         Ok(chunk)
     }
 
-    /// Makes the checks of [`Self::attach_transcript`], without copying `transcript`.
-    pub fn verify_transcript(&self, transcript: &[u8]) -> Result<(), DecodeError> {
-        let files_part = self.get_files_part();
-        let byte_count = files_part.len() + transcript.len();
-        check_limit("chunk size in bytes", byte_count, MAX_CHUNK_BYTES)?;
-        let (block, checksum) =
-            (transcript.split_last_chunk()).ok_or(DecodeError::MissingTranscript)?;
-        let mut hasher = crc32fast::Hasher::new();
-        hasher.update(&files_part[files_part.len() - CHECKSUM_BYTES..]);
-        hasher.update(block);
-        if hasher.finalize() != u32::from_le_bytes(*checksum) {
-            return Err(DecodeError::Checksum);
-        }
-        self.verify_transcript_size(block)
+    /// Returns what identifies the transcript of this chunk, if it can be split.
+    pub fn get_transcript_check(&self) -> Option<TranscriptCheck> {
+        self.is_splittable().then(|| TranscriptCheck {
+            files_bytes: self.files_end,
+            files_checksum: self.get_files_checksum(),
+            decoded_bytes: self.decoded_transcript_bytes,
+        })
+    }
+
+    fn get_files_checksum(&self) -> [u8; CHECKSUM_BYTES] {
+        let checksum = self.get_files_part().last_chunk();
+        *checksum.expect("a files part ends with its checksum")
     }
 
     /// Rebuilds the transcript from `runs`, which must have this chunk's boundaries. The files part
@@ -597,6 +587,40 @@ impl Chunk {
         descriptor.extend(digest.unwrap_or(Self::UNKNOWN_TRANSCRIPT_DIGEST));
         let (keystrokes, level) = (self.get_keystroke_block(), select_compression_level(runs));
         Self::from_encoded(encode_files_part(runs, keystrokes, &descriptor, level).0)
+    }
+}
+
+/// The fields of a files part that its transcript must fit.
+#[derive(Clone, Copy)]
+pub struct TranscriptCheck {
+    files_bytes: u32,
+    files_checksum: [u8; CHECKSUM_BYTES],
+    decoded_bytes: u32,
+}
+
+impl TranscriptCheck {
+    /// Makes the checks of [`Chunk::attach_transcript`], without copying `transcript`.
+    pub fn verify_transcript(self, transcript: &[u8]) -> Result<(), DecodeError> {
+        let byte_count = self.files_bytes as usize + transcript.len();
+        check_limit("chunk size in bytes", byte_count, MAX_CHUNK_BYTES)?;
+        let (block, checksum) =
+            (transcript.split_last_chunk()).ok_or(DecodeError::MissingTranscript)?;
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&self.files_checksum);
+        hasher.update(block);
+        if hasher.finalize() != u32::from_le_bytes(*checksum) {
+            return Err(DecodeError::Checksum);
+        }
+        verify_transcript_size(block, self.decoded_bytes)
+    }
+}
+
+fn verify_transcript_size(block: &[u8], decoded_bytes: u32) -> Result<(), DecodeError> {
+    match TranscriptColumns::measure_block(block)? == decoded_bytes as usize {
+        true => Ok(()),
+        false => Err(DecodeError::Invalid(
+            "transcript does not have its declared size",
+        )),
     }
 }
 

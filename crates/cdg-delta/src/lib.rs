@@ -36,7 +36,7 @@ mod transcript;
 
 pub use attribution::{Attribution, Certainty, Origin};
 pub use body::{RunBody, Splice, SpliceWriter, split_at_scalar};
-pub use chunk::{Chunk, FileBodies};
+pub use chunk::{Chunk, FileBodies, TranscriptCheck};
 pub use conflict_record::ConflictRecord;
 pub use content_range::{BlobRange, TextRange, join_ranges};
 pub use edit::{Edit, EditKind, Edits};

@@ -132,9 +132,12 @@ impl ChunkEntry {
         redactions: &Redactions,
         needs_transcript: bool,
     ) -> Result<Chunk> {
+        self.redact_stored_chunk(self.read_chunk(files, needs_transcript)?, redactions)
+    }
+
+    fn redact_stored_chunk(&self, chunk: Chunk, redactions: &Redactions) -> Result<Chunk> {
         let ranges = (redactions.unapplied_ranges).find_ranges(self.list_all_ranges());
-        redact_chunk(self.read_chunk(files, needs_transcript)?, &ranges)
-            .map_err(|error| report_corrupt_chunk(self, error))
+        redact_chunk(chunk, &ranges).map_err(|error| report_corrupt_chunk(self, error))
     }
 }
 
@@ -151,7 +154,13 @@ impl Store {
             let (_, entry) = state.find_chunk(id).ok_or(StoreError::UnknownDelta(id))?;
             let (entry, redactions) = (entry.clone(), state.redactions.clone());
             drop(state);
-            entry.read_redacted_chunk(&self.shared.files, &redactions, needs_transcript)
+            let extent = entry.files_part.get_extent().filter(|_| !needs_transcript);
+            match extent.and_then(|extent| self.shared.recent_chunks.take_chunk(extent)) {
+                Some(chunk) => entry.redact_stored_chunk(chunk, &redactions),
+                None => {
+                    entry.read_redacted_chunk(&self.shared.files, &redactions, needs_transcript)
+                }
+            }
         })
     }
 
@@ -172,6 +181,8 @@ impl Store {
         known_count: u64,
         get_known_length: &dyn Fn(ActorId) -> u32,
     ) -> Result<NewChunks> {
+        let recent_chunks = &self.shared.recent_chunks;
+        recent_chunks.drop_expired_chunks();
         self.shared.log.retry_read(|| {
             let (state, mut entries) = (self.lock_state()?, Vec::new());
             let mut missing_count =
@@ -194,7 +205,15 @@ impl Store {
                 && let Some(entry) = entries.pop()
             {
                 byte_count += entry.files_part.get_length();
-                chunks.push(entry.read_redacted_chunk(&self.shared.files, &redactions, false)?);
+                let extent = entry.files_part.get_extent();
+                chunks.push(
+                    match extent.and_then(|extent| recent_chunks.find_chunk(extent)) {
+                        Some(chunk) => entry.redact_stored_chunk(chunk, &redactions)?,
+                        None => {
+                            entry.read_redacted_chunk(&self.shared.files, &redactions, false)?
+                        }
+                    },
+                );
             }
             Ok(NewChunks {
                 chunks,

@@ -206,6 +206,15 @@ impl<'a> PreparedBatch<'a> {
                 tombstones.push(id);
             }
         }
+        let files_parts = Vec::from_iter(
+            plan.new_entries
+                .iter()
+                .map(|entry| entry.files_part.clone()),
+        );
+        let recent_chunks = &store.shared.recent_chunks;
+        let is_recent = !self.batch.uploads.is_empty()
+            && blobs.is_empty()
+            && recent_chunks.accepts_commit(files_parts.iter().map(Payload::get_length).sum());
         let replacements = plan
             .replacements
             .values_mut()
@@ -221,8 +230,8 @@ impl<'a> PreparedBatch<'a> {
             .shared
             .files
             .create_writer(plan.redactions.get_count(), count_redactions);
-        // Few transcripts are ever read, and files parts are merged at once.
-        writer.is_uncached = !self.batch.transcripts.is_empty();
+        // Few transcripts are ever read.
+        writer.is_uncached = is_recent || !self.batch.transcripts.is_empty();
         for payload in payloads {
             if byte_count >= store.shared.tuning.min_data_file_bytes {
                 writer.move_payload(payload)?;
@@ -232,6 +241,19 @@ impl<'a> PreparedBatch<'a> {
             }
         }
         writer.sync()?;
+        for (entry, files_part) in plan
+            .new_entries
+            .iter()
+            .zip(files_parts)
+            .filter(|_| is_recent)
+        {
+            if let (Some(extent), Payload::Inline(bytes)) =
+                (entry.files_part.get_extent(), files_part)
+            {
+                let chunk = Chunk::from_stored_bytes(bytes).map_err(StoreError::InvalidChunk)?;
+                recent_chunks.insert_chunk(extent, chunk, entry.is_pending());
+            }
+        }
         Ok(Payloads {
             plan,
             blobs,

@@ -20,9 +20,12 @@ use super::error::{IoContext, Result, StoreError};
 pub(super) const DATA_DIRECTORY: &str = "data";
 /// Smaller payloads share a system call.
 const BUFFER_BYTES: usize = 32 << 10;
+/// A direct write waits for the disk, so smaller payloads are joined to writes of the size below.
+const MAX_JOINED_UNCACHED_BYTES: usize = 256 << 10;
+const UNCACHED_BUFFER_BYTES: usize = 768 << 10;
 
 /// Six random bytes, after the low bytes of the redaction count at which the file was started.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct DataFileId([u8; 8]);
 
 impl DataFileId {
@@ -32,7 +35,7 @@ impl DataFileId {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Extent {
     pub file: DataFileId,
     pub offset: u64,
@@ -341,7 +344,12 @@ impl DataWriter<'_> {
             length: bytes.len() as u32,
             checksum: crc32fast::hash(bytes),
         };
-        if self.buffer.len() + bytes.len() < BUFFER_BYTES {
+        if self.is_uncached && bytes.len() < MAX_JOINED_UNCACHED_BYTES {
+            self.buffer.extend_from_slice(bytes);
+            if self.buffer.len() >= UNCACHED_BUFFER_BYTES {
+                self.write_buffer_and(&[])?;
+            }
+        } else if self.buffer.len() + bytes.len() < BUFFER_BYTES {
             self.buffer.extend_from_slice(bytes);
         } else {
             self.write_buffer_and(bytes)?;

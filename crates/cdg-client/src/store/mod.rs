@@ -45,6 +45,7 @@ mod name_resolver;
 mod outline;
 mod plan;
 mod ranges;
+mod recent_chunks;
 mod record;
 mod redactions;
 mod seal;
@@ -110,6 +111,7 @@ struct SharedState {
     cache_key: u64,
     log: Log,
     files: DataFiles,
+    recent_chunks: recent_chunks::RecentChunks,
     blob_store: Option<Store>,
     listeners: Listeners,
     head_view_slot: Arc<HeadViewSlot>,
@@ -227,6 +229,7 @@ impl Store {
         let shared = Arc::new(SharedState {
             blob_store: (blob_directory.as_deref().map(Self::open_existing)).transpose()?,
             files: DataFiles::new(disk.clone(), &directory),
+            recent_chunks: Default::default(),
             listeners: Listeners::default(),
             head_view_slot: Arc::default(),
             temporary_directory: OnceLock::new(),

@@ -279,21 +279,29 @@ impl ChunkPlan {
         if !entry.is_pending() {
             return Ok(None);
         }
-        let files_part = entry.read_chunk(&store.shared.files, false)?;
-        match files_part.verify_transcript(transcript) {
-            Err(DecodeError::Checksum) => return Ok(None),
-            result => result.map_err(StoreError::InvalidChunk)?,
-        }
+        let read_files_part = || entry.read_chunk(&store.shared.files, false);
+        let extent = entry.files_part.get_extent();
+        let check = match extent.and_then(|extent| store.shared.recent_chunks.take_check(extent)) {
+            None => read_files_part()?.get_transcript_check(),
+            check => check,
+        };
         let ranges = self.redactions.ranges.find_ranges(entry.list_all_ranges());
-        if ranges.is_empty() && files_part.is_splittable() {
-            return Ok(Some(ChunkEntry {
-                transcript: Transcript::Separate(Payload::Inline(transcript.clone())),
-                ..entry.clone()
-            }));
+        if let Some(check) = check.filter(|_| ranges.is_empty()) {
+            return match check.verify_transcript(transcript) {
+                Ok(()) => Ok(Some(ChunkEntry {
+                    transcript: Transcript::Separate(Payload::Inline(transcript.clone())),
+                    ..entry.clone()
+                })),
+                Err(DecodeError::Checksum) => Ok(None),
+                Err(error) => Err(StoreError::InvalidChunk(error)),
+            };
         }
-        let chunk = (files_part.attach_transcript(transcript))
-            .and_then(|chunk| redact_chunk(chunk, &ranges))
-            .map_err(StoreError::InvalidChunk)?;
+        let files_part = read_files_part()?;
+        let chunk = match files_part.attach_transcript(transcript) {
+            Err(DecodeError::Checksum) => return Ok(None),
+            result => result.and_then(|chunk| redact_chunk(chunk, &ranges)),
+        };
+        let chunk = chunk.map_err(StoreError::InvalidChunk)?;
         let mut complete = entry.replace_chunk(&chunk);
         if chunk.split_transcript().0 == files_part {
             complete.files_part = entry.files_part.clone();

@@ -194,3 +194,46 @@ fn text_that_returns_in_parts_divides_a_pending_chunk() {
     }
     check_stream(&store, 100);
 }
+
+#[test]
+fn a_large_download_reads_the_same_from_memory_and_from_disk() {
+    let (directory, store) = create_store();
+    let runs = Vec::from_iter((0..8).flat_map(|index| {
+        let message = create_message(1, 2 * index, &generate_text(index.into(), 2000));
+        let mut comment = create_message(1, 2 * index + 1, &generate_text(index.into(), 150_000));
+        let (file, offset, length) = (cdg_delta::FileId::Created(create_id(1, 0)), 0, 0);
+        comment.header.cause = message.header.id;
+        comment.header.operation = Operation::Comment {
+            file,
+            offset,
+            length,
+        };
+        [message, comment]
+    }));
+    let chunks = Vec::from_iter(runs.chunks(2).map(Chunk::encode));
+    let files_parts = Vec::from_iter(chunks.iter().map(|chunk| chunk.split_transcript().0));
+    let upload = Upload {
+        actor: ActorId(1),
+        sequences: 0..16,
+        uploader: "joelle".into(),
+        restorer: None,
+    };
+    let batch = Batch {
+        chunks: files_parts.clone(),
+        uploads: vec![upload],
+        ..Batch::default()
+    };
+    store.commit(batch).unwrap();
+    let other = Store::open_existing(directory.path()).unwrap();
+    for store in [&store, &store, &other] {
+        assert!(store.read_new_chunks(0, &|_| 0).unwrap().chunks == files_parts);
+        assert!(store.find_chunk(create_id(1, 5), false).unwrap() == files_parts[2]);
+    }
+    commit_transcript(&store, 0, &chunks[1]);
+    assert_eq!(store.list_pending_transcripts().unwrap().len(), 8);
+    for (chunk, index) in chunks.iter().zip(0..) {
+        commit_transcript(&store, 2 * index, chunk);
+    }
+    assert!(read_all_runs(&other).unwrap() == runs);
+    store.check_integrity().unwrap();
+}
