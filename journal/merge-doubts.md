@@ -54,3 +54,8 @@ Each range was new, and was run before the fixes that it led to. The fixes were 
 | 6,000,000, with the first three changes of the ledger | 300,000 | 18 | 5 |
 | 7,000,000 | 300,000 | 6 | 0 |
 | 8,000,000 | 300,000 | 8 | 1 |
+| 9,000,000, with [shorter windows](merge-windows.md) | 180,000 | 4 | 0 or 1 |
+| 10,000,000, the final engine | 80,000 | 1 | Not known |
+
+The rate fell from 6 to about 2 in 100,000, and the target of none is missed: each range still shows new kinds. The engine before these changes also fails
+the first five [open seeds](bugs/rare_merge_histories_lose_edits.md). Of the merges of clean sides, 26.5% conflict, against 26.4% before.

@@ -20,6 +20,43 @@ the 40th took 217 ms. One splice took 65M instructions after 10 forks of one bas
 
 The search for a line of which each side has deleted another copy keeps its distance of 8,192 characters. It runs only if the smaller side has deleted a line break.
 
+## Results
+
+The median CPU time in ms of a fork, its merge and its sync, for each run. The builds had no LTO and one engine thread, and ran alternately or side by side on a shared
+machine at load averages near 100, where wall times mean little. The changes were not measured separately.
+
+| `cdg-bench forks` | Before | After |
+| --- | --- | --- |
+| 200 forks over RPC, first 20 | 38 | 9 |
+| 200 forks over RPC, last 20 | 125 | 20 |
+| 40 forks with `--equal-changes`, first 20 | 48, 46, 50 | 12, 10, 8 |
+| 40 forks with `--equal-changes`, last 20 | 257, 253, 239 | 13, 11, 13 |
+| 24 forks on the command line, first 20 | 307 | 316 |
+| 24 forks on the command line, last 20 | 366 | 357 |
+
+One run of 1,000 forks took 10 ms for the first 20 and 48 ms for the last 20, with a p99 of 58 ms over all. Its wall p99 was 108 ms under that load. Before the change of the cache, such a run had not ended
+after 157 s of CPU time. **The target of twice the tenth fork is missed**, at 4.8 times. One splice takes 13.8M instructions after 10 forks of one base, and at most 29.8M after 80.
+
+`cdg-bench git-merges` gives the same counts as before: no wrong file, and extra conflicts in 6 of git/git's 5,051 clean files, 0 of rust-lang/cargo's 521 and 0 of psf/requests' 413.
+
+## What is still slow
+
+The least work of a merge is to apply its 2,000 splices, and to read the lines around them. After 1,000 forks, each visible word has 20 tombstones, and the history exceeds the cache. In one profile
+with packed files, 26% of a merge visited pieces, 16% decoded pages of text, each for a few words, and 13% applied the splices to blocks that it had to unpack. All three grow with the density of the tombstones.
+A flat cost needs blocks that keep old tombstones packed while the visible pieces between them are edited, and a resident copy of the visible text.
+
+| Case | CPU time, loaded, one run | Why |
+| --- | --- | --- |
+| A fork on the command line | 320 to 360 ms | Three processes, and the diffs of ten files. It was not profiled, and did not change. |
+| The first page of conflicts after 200 and 1,000 forks | 0.5 s; 3.9 s | Each recorded region is mapped and compared with all edits of its lines, although later edits have ended most. Nothing stores that a region has ended. |
+| A merge after one that deleted a duplicate which the fork has | Not measured | It still checks the whole file with its history |
+| The first page of conflicts in a new store, at 1x | `live-writers` 1.2 s, `actor-churn` 0.6 s, `mixed` 0.25 s; then under 40 ms over RPC | Not profiled |
+| `cdg blame` of a whole file, at 1x | Up to 1.5 s, on `actor-churn` | Not profiled |
+| `cdg export agent-trace`, at 1x | Up to 1.5 s; 6.3 s and 1.7 GiB on `concurrent-deletions` | Not profiled |
+| `cdg status` and `cdg log -n 10`, at 1x | Under 100 ms, but 123 to 156 ms on `renames` | Not profiled |
+
+The rows at 1x cover 17 of the 20 histories of `cdg-bench commands`. None ran at 10x.
+
 ## Rejected
 
 - Recording a region that ends within a line, and widening it when it is listed. Taking one side of a cut region gives a text that no side has.
