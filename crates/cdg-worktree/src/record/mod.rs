@@ -38,6 +38,7 @@ mod replaced_versions;
 mod saved_commits;
 mod sessions;
 pub mod state;
+mod stored_links;
 mod tracked_paths;
 mod unscanned_edits;
 mod untracked_files;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::branches::BranchState;
 use super::overlay_state::Overlays;
 use super::redactions::Quarantine;
+use super::stored_links::StoredLinks;
 use crate::error::Result;
 use crate::json::{decode_json, encode_json};
 use crate::layout::Layout;
@@ -33,6 +34,8 @@ pub struct RecorderState {
     /// The number of `holds` that are in the log beside this state, and not yet in the state itself.
     #[serde(skip)]
     logged_hold_count: usize,
+    #[serde(skip)]
+    stored_links: StoredLinks,
     /// Identifies the directory in its holds and its recorded deltas. `None` stands for the layout's ID.
     pub directory_id: Option<String>,
     /// Marks the actors with which the directory writes.
@@ -148,6 +151,7 @@ impl RecorderState {
             return Ok(Self::default());
         };
         let mut state: Self = decode_json(&bytes, key)?;
+        state.stored_links = StoredLinks::load(store, layout, &mut state.sessions.pending_links)?;
         loop {
             let key = format_log_key(layout, state.logged_hold_count);
             let Some(bytes) = store.get_metadata(&key)? else {
@@ -216,6 +220,7 @@ impl RecorderState {
     }
 
     pub fn add_to_batch(&mut self, layout: &Layout, batch: &mut Batch) {
+        (self.stored_links).add_to_batch(self.sessions.pending_links.iter(), layout, batch);
         let log_indexes = 0..std::mem::take(&mut self.logged_hold_count);
         (batch.metadata).extend(log_indexes.map(|index| (format_log_key(layout, index), None)));
         batch

@@ -329,7 +329,7 @@ impl SessionWriter<'_, '_> {
         let message = self.append_message(event, Role::Tool, text, parent, Some(&call.id))?;
         if !ancestors.is_complete() {
             let link = PendingLink {
-                event: event.copy_context(),
+                event: event.copy_context().into(),
                 time_ms,
                 message: reply.unwrap_or(message),
                 ancestors,

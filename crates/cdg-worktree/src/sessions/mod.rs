@@ -13,5 +13,5 @@ mod other_threads;
 mod state;
 mod writer;
 
-pub use state::{CallPhase, InputStatus, OpenCall, Sessions};
+pub use state::{CallPhase, InputStatus, OpenCall, PendingLink, Sessions};
 pub use writer::SessionWriter;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,8 @@ pub struct Sessions {
     /// What the last turn end of each session has listed.
     #[serde(skip_serializing_if = "VecDeque::is_empty")]
     pub scheduled_prompts: VecDeque<(Conversation, ScheduledPrompt)>,
+    /// There may be one for each call, so the recorder stores each under its own key. Earlier releases did not.
+    #[serde(skip_serializing)]
     pub pending_links: VecDeque<PendingLink>,
     /// The sessions in which another program has run the agent's hooks.
     #[serde(skip_serializing_if = "VecDeque::is_empty")]
@@ -140,7 +143,7 @@ pub enum InputStatus {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PendingLink {
     /// Names the conversation, the turn and the transcript.
-    pub event: HookEvent,
+    pub event: Arc<HookEvent>,
     pub time_ms: u64,
     /// The call or, once that is known, the assistant text before it.
     pub message: DeltaId,
@@ -150,7 +153,7 @@ pub struct PendingLink {
     pub tasks: Vec<String>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Hash, Serialize, Deserialize)]
 pub struct Ancestors {
     /// The prompt, or the call that started the subagent.
     pub root: Option<DeltaId>,
