@@ -40,6 +40,7 @@ impl Workflow {
         let should_accept = self.random.random();
         let [id, path] = [&hold["id"], &hold["paths"][0]].map(|value| value.as_str().unwrap());
         let patches = hold["files"].as_array().unwrap().iter();
+        let patches = patches.filter(|file| file["path"].as_str().unwrap().contains(".txt"));
         let lines = patches.flat_map(|file| file["patch"].as_str().unwrap().lines());
         let changes = Vec::from_iter(lines.filter(|line| {
             line.starts_with(['+', '-']) && !line.starts_with("+++") && !line.starts_with("---")
@@ -56,7 +57,7 @@ impl Workflow {
             let is_superseded = String::from_utf8_lossy(&output.stderr).contains("no open hold");
             return assert!(is_superseded && self.watcher.is_some(), "{output:?}");
         }
-        for change in changes.into_iter().filter(|_| path.contains(".txt")) {
+        for change in changes {
             let record = self.ledger.get_record(&change[1..]);
             // The original of a copy records such a change too, whatever the copy decides.
             record.is_restorable |= hold["reason"].as_str().unwrap().contains("predates a copy");

@@ -195,6 +195,23 @@ impl Ledger {
         self.lines.entry(line.to_owned()).or_default()
     }
 
+    /// Notes the conflicts that a checkout with `files` reports.
+    pub fn note_conflicts(
+        &mut self,
+        files: &Files,
+        conflicted_paths: &[&str],
+        expectation: &Expectation,
+    ) {
+        // A conflict that revives a file may be resolved before the other checkouts see it.
+        // The file returns as it was last recorded, so with any lines that were deleted since.
+        for &path in conflicted_paths {
+            let lines = files.get(path).into_iter().flat_map(|text| text.lines());
+            let is_revived = expectation.vacated_paths.contains(path)
+                || (lines.clone()).any(|line| self.get_record(line).has_removed_file);
+            lines.for_each(|line| self.get_record(line).is_restorable |= is_revived);
+        }
+    }
+
     /// Checks what cdg has done to the disk of checkout `index`, which now has `files`.
     pub fn check_files(
         &mut self,
@@ -204,14 +221,7 @@ impl Ledger {
         expectation: &mut Expectation,
     ) {
         let actual = count_lines(files);
-        // A conflict that revives a file may be resolved before the other checkouts see it.
-        // The file returns as it was last recorded, so with any lines that were deleted since.
-        for &path in conflicted_paths {
-            let lines = files.get(path).into_iter().flat_map(|text| text.lines());
-            let is_revived = expectation.vacated_paths.contains(path)
-                || (lines.clone()).any(|line| self.get_record(line).has_removed_file);
-            lines.for_each(|line| self.get_record(line).is_restorable |= is_revived);
-        }
+        self.note_conflicts(files, conflicted_paths, expectation);
         for (line, &count) in &actual {
             let (record, known_count) = (self.get_record(line), expectation.counts.get(line));
             let is_revivable = expectation.revivable_lines.contains(line);

@@ -171,6 +171,7 @@ impl Workflow {
                 let (action, _) = ACTIONS
                     .choose_weighted(&mut self.random, |(_, weight)| *weight)
                     .unwrap();
+                self.read_watched_conflicts(index);
                 action(self, index);
             }
         }
@@ -185,6 +186,17 @@ impl Workflow {
         }
         final_checks::check_secrets(&self.checkouts[0]);
         self.check_main_branch();
+    }
+
+    /// A watcher shows conflicts without a sync, and the next action in its checkout may resolve them.
+    fn read_watched_conflicts(&mut self, index: usize) {
+        if (self.watcher.as_ref()).is_some_and(|(watched_index, _)| *watched_index == index) {
+            let status = self.checkouts[index].run_json("status");
+            let paths = status["conflicted_paths"].as_array().unwrap().iter();
+            let paths = Vec::from_iter(paths.map(|path| path.as_str().unwrap()));
+            let files = read_files(&self.checkouts[index]);
+            (self.ledger).note_conflicts(&files, &paths, &self.expectations[index]);
+        }
     }
 
     fn resolve_all_holds(&mut self) {

@@ -368,3 +368,24 @@ fn a_file_that_returns_with_a_copys_duplicates_keeps_its_conflict() {
         assert!(conflicts.contains("edit_remove"), "{conflicts}");
     }
 }
+
+/// Checks that `history` still fails with a reason that starts with `check_name`.
+#[track_caller]
+fn assert_known_failure(history: &str, check_name: &str) {
+    // Without user namespaces a seed has other steps.
+    if can_restart() {
+        let cluster = Cluster::start(BINARY, 1).unwrap();
+        let failure = run_history(&cluster.get_endpoint(), &History::parse(history), true).err();
+        let failure = failure.expect("the history passes; is the bug fixed?");
+        assert!(failure.reason.starts_with(check_name), "{failure}");
+    }
+}
+
+/// The expected failure of `conflict_revives_discarded_line`.
+#[test]
+fn a_line_that_git_discards_beside_a_guests_conflict_stays_deleted() {
+    assert_known_failure(
+        "15532:8@79,10@98,11@110,12@112,14@119,18@130,40@224",
+        "resurrected",
+    );
+}
