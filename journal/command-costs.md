@@ -89,3 +89,19 @@ cores, the times were 3.18 and 3.00 s, with 405 and 374 MiB. So most of the gap 
 which snapshots are overdue, and the pass then encoded every merged file under the session's lock, before the next request. That cause comes from
 reading the code, not from a profile. The 2 s now start again after that read, and files are saved one at a time between requests.
 What remains is JSON: 145 MB that the server escapes and spools, and that the client parses on the same core, in about a second together.
+
+## Recording a long spool
+
+`cdg blame` after 300 calls first records their 1,000 spool entries. Without a transcript, each call leaves a pending link in the recorder's state, and every
+entry wrote all of them again: 24% of the samples were JSON, and 27% the store's seals that those bytes caused. Each link now has its own key.
+
+| CPU time in s, 5,000 files; optimized debug builds, alternating, at a load over 100 | Runs |
+| --- | --- |
+| Before | 1.51, 1.64, 1.62 |
+| After | 0.62, 0.56, 0.43 |
+
+The target of 100 ms is missed. The rest is flat: 31% is one commit for each step, 22% the index of origins, with a transaction for each change, and 11% the
+start of the command. One commit for many entries would need the store's help, because each step must save the state with its deltas.
+
+A closing `Edit` hook makes 1,140 system calls, of which 7 are `fsync`: the event and its directory, the file and its two directories, and SQLite's log and its directory.
+It also discovers the layout about ten times. Neither was changed, or timed on an idle machine.

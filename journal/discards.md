@@ -61,4 +61,5 @@ A redaction used to omit a whole stash. A saved file now gets what a scan would 
 | --- | --- |
 | Any duplicate in a revived file ends its conflict | Three scripts passed without the fix. The engine deletes a duplicate as a merge's write, unless one side already has both copies. |
 | A copy can adopt an inherited hold that a teammate has accepted | Seed 15367 doubled a line: the copy and its original recorded a pending edit against different bases. |
+| It can then write each of them again | Seed 2196 doubled a file, so an accepted creation is adopted. A hold that only forks the original's would need neither rule, and was not built. |
 | A stale save finds its origin in the renamed file | The scenario still failed. It passes with the version at the old path. |

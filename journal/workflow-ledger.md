@@ -266,3 +266,21 @@ It should also read those of a watched checkout before each action there.
 
 **Seed 11018 is [a bug](bugs/stale_save_after_concurrent_rename_loses_prompt.md).** It failed in 1 of 31 runs, too rarely for the shrinker. In the kept checkout,
 the unlinked lines were those that were concurrent with the rename. Ten scripts in which the line preceded the rename kept its prompt; with a concurrent line, all ten lost it.
+
+## Seeds from 15000
+
+The four allowances above that stood for bugs are deleted with [their causes](discards.md), and so is that for a stashed rename. A renamed file's lines may
+still vanish by `git clean` only if they are committed. A guest may now leave `main` without a git command if the owner has removed something before its first sync.
+The machine had a load of 60 to 165, so about 730 seeds ran, on four builds, and none on the last one. **The target of 10,000 clean seeds is not met.**
+
+| Seeds | Failure | Cause |
+| --- | --- | --- |
+| 15286 | Doubled | A copy refused every later base that had a conflict, also one that its disk already showed |
+| 15367 | Doubled | A new bug: a copy and its original recorded a pending edit against different bases |
+| 15532, 15697, 16006 | Resurrected | [A guest wrote its merge on the branch that it left](bugs/conflict_revives_discarded_line.md) |
+| 15615 | Resurrected | The recorder read a file's time after a later write, so a copy shared its original's pending edit. The scan now stores the time. |
+| 16024 | Lost | A copy took a git change for present, although one of its unchanged files lacked it, and chose a base after that change |
+| 15017 | Left the branch | The owner's move of a filtered file was a discard before it had heard of its guests |
+| 15727 | Lost | The ledger ignored a hold whose first path was no text file |
+| 15680 | Not linked | It passed two runs on later builds, and is not diagnosed |
+| 15751 | Resurrected | As 14046, which now passes: the ledger reads a watcher's conflicts before each action. Here the revival seems to arrive during the action, so this seed **still fails** on most runs. |

@@ -218,7 +218,9 @@ impl Recorder<'_> {
                 // A later change may undo this one, as `git stash pop` does.
                 let is_new = is_saved(&[last_delta])? || is_saved(&head)?;
                 has_new_file |= is_new;
-                has_old_file |= !is_new && is_saved(&old_version)?;
+                // An unchanged file is at the base, which precedes the change.
+                has_old_file |=
+                    !is_new && (find_change(changes, &path).is_none() || is_saved(&old_version)?);
             }
             deltas.extend((has_old_file || !has_new_file).then_some(first_delta));
         }

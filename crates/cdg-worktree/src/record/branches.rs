@@ -335,16 +335,22 @@ impl Recorder<'_> {
                     .intersect_versions(base, &head)?,
             );
         }
-        let (branch, version) = (
+        let (branch, tips) = (
             self.find_free_name(name),
-            self.merge_bases(bases.iter().chain([version]))?,
+            self.join_versions(bases.iter().chain([version])),
         );
+        let version = self.join_versions([&state.base, &tips]);
+        let is_on_old_branch = self.restrict_to_branch(version.clone())? == version;
         let marker = self.replica.create_branch(&branch, Some(&version), None)?;
+        self.has_created_branch = true;
+        self.enter_branch(&branch, true)?;
         if version == state.base {
             self.state.base = marker;
+        } else if is_on_old_branch {
+            // Only now, because no directory on the old branch shows this version, or its conflicts.
+            reconcile_changes(self.replica, &state.base, &tips)?;
         }
-        self.has_created_branch = true;
-        self.enter_branch(&branch, true)
+        Ok(())
     }
 
     /// Joins the thread on a new branch. The disk shows `base`, and the caller saves the state.

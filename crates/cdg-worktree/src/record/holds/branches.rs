@@ -88,12 +88,16 @@ impl Recorder<'_> {
                 self.state.holds.push(hold);
                 continue;
             }
-            for path in hold.paths {
-                let base = self.join_versions([&self.state.get_base(&path).clone(), &hold.tip]);
-                self.state.path_bases.insert(path, base);
-            }
+            self.add_hold_to_bases(&hold);
         }
         Ok(())
+    }
+
+    fn add_hold_to_bases(&mut self, hold: &ShownHold) {
+        for path in &hold.paths {
+            let base = self.join_versions([&self.state.get_base(path).clone(), &hold.tip]);
+            self.state.path_bases.insert(path.clone(), base);
+        }
     }
 
     /// Replaces the holds in `earlier` by `planned`, which apply to the base of `group`. An earlier hold
@@ -356,6 +360,21 @@ impl Recorder<'_> {
             let shown = add_tips(&base, std::slice::from_ref(&hold));
             let candidates =
                 list_candidates(self.replica.get_document(), [&base, &shown], Vec::new())?;
+            // A second creation of a file that the branch has accepted would collide with it.
+            let head = self.replica.get_head()?;
+            if candidates
+                .iter()
+                .any(|candidate| candidate.update.old.is_none())
+                && !is_own
+                && self
+                    .replica
+                    .get_document()
+                    .contains_version(&head, &hold.tip)?
+            {
+                self.add_hold_to_bases(&hold);
+                self.update_state(|state| state.holds.retain(|other| *other != hold))?;
+                continue;
+            }
             let reason = match is_own {
                 true => Reason::Gate(HoldReason::ContinuesHold),
                 false => Reason::Copy,

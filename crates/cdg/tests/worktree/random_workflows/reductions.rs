@@ -336,7 +336,9 @@ fn seeds_that_found_bugs_pass() {
         return;
     }
     let cluster = Cluster::start(BINARY, 1).unwrap();
-    for seed in [18, 2021, 2024, 2032, 2172, 2196, 10425, 10643, 15286, 15367] {
+    for seed in [
+        18, 2021, 2024, 2032, 2172, 2196, 10425, 10643, 15286, 15367, 15532, 16024,
+    ] {
         let history = History { seed, steps: None };
         if let Err(failure) = run_history(&cluster.get_endpoint(), &history, true) {
             panic!("{failure}");
@@ -367,25 +369,4 @@ fn a_file_that_returns_with_a_copys_duplicates_keeps_its_conflict() {
         let conflicts = checkout.run_json("conflicts")["conflicts"].to_string();
         assert!(conflicts.contains("edit_remove"), "{conflicts}");
     }
-}
-
-/// Checks that `history` still fails with a reason that starts with `check_name`.
-#[track_caller]
-fn assert_known_failure(history: &str, check_name: &str) {
-    // Without user namespaces a seed has other steps.
-    if can_restart() {
-        let cluster = Cluster::start(BINARY, 1).unwrap();
-        let failure = run_history(&cluster.get_endpoint(), &History::parse(history), true).err();
-        let failure = failure.expect("the history passes; is the bug fixed?");
-        assert!(failure.reason.starts_with(check_name), "{failure}");
-    }
-}
-
-/// The expected failure of `conflict_revives_discarded_line`.
-#[test]
-fn a_line_that_git_discards_beside_a_guests_conflict_stays_deleted() {
-    assert_known_failure(
-        "15532:8@79,10@98,11@110,12@112,14@119,18@130,40@224",
-        "resurrected",
-    );
 }
