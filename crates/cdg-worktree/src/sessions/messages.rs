@@ -1,5 +1,7 @@
 //! Writes prompts, replies and calls, and finds the parent of each.
 
+use std::sync::Arc;
+
 use cdg_client::PARENT_MESSAGE_VARIABLE;
 use cdg_delta::{Certainty, Role, limits};
 use cdg_graph::DeltaId;
@@ -355,7 +357,7 @@ impl SessionWriter<'_, '_> {
             (ancestors.root, ancestors.needs_spawning_call) = (Some(spawning_message), false);
         }
         let had_model = event.model.is_some();
-        let reply = self.write_transcript_messages(event, ancestors)?;
+        let reply = self.write_transcript_messages(Arc::make_mut(event), ancestors)?;
         if let Some(parent) = reply.or(ancestors.root.filter(|root| Some(*root) != old_root)) {
             self.transaction
                 .set_author(self.sessions.get_author(&event.conversation));
