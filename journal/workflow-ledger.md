@@ -271,7 +271,7 @@ the unlinked lines were those that were concurrent with the rename. Ten scripts 
 
 The four allowances above that stood for bugs are deleted with [their causes](discards.md), and so is that for a stashed rename. A renamed file's lines may
 still vanish by `git clean` only if they are committed. A guest may now leave `main` without a git command if the owner has removed something before its first sync.
-The machine had a load of 60 to 165, so about 730 seeds ran, on four builds, and none on the last one. **The target of 10,000 clean seeds is not met.**
+The machine had a load of 60 to 165, so about 800 seeds ran, on five builds. **The target of 10,000 clean seeds is not met.**
 
 | Seeds | Failure | Cause |
 | --- | --- | --- |
@@ -284,3 +284,4 @@ The machine had a load of 60 to 165, so about 730 seeds ran, on four builds, and
 | 15727 | Lost | The ledger ignored a hold whose first path was no text file |
 | 15680 | Not linked | It passed two runs on later builds, and is not diagnosed |
 | 15751 | Resurrected | As 14046, which now passes: the ledger reads a watcher's conflicts before each action. Here the revival seems to arrive during the action, so this seed **still fails** on most runs. |
+| 17044 | Not linked | Fails on about half of its runs, also on earlier builds. **Not diagnosed.** |
