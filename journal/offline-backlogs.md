@@ -10,7 +10,7 @@ before the first byte left: 100 ms of CPU and 29 MB of new pages here, and about
 | **Encode it when the process is idle and disconnected** | Chosen. Nobody waits, so it can use zstd level 19 |
 
 It runs after 2 s without a change, and again when the backlog has grown by a quarter, so the total work is five times that of the last encoding. The uploader sends a
-chunk unchanged if it has 2 MiB, or three quarters of the read. It does not run after an interrupted upload, because the host keeps pieces only for the same bytes.
+chunk unchanged if it has three quarters of the read. It does not run after an interrupted upload, because the host keeps pieces only for the same bytes.
 
 **A replica that connects as soon as its last save ends gains nothing,** so the storm has `--idle-s`, which defaults to 0.
 
@@ -22,6 +22,14 @@ One run each of four replicas on a loaded machine:
 | Acknowledged, ms, median | 450 | 184 |
 | zstd compression on the sync thread, ms | 105 | 0 |
 
-Level 19 takes about 1.5 s of CPU for a backlog, at a low priority.
+Level 19 took 2.1 s of CPU for a backlog on that machine, at a low priority. A connection does not stop it.
+
+## Large backlogs
+
+In the unequal storm, the replica with 2.4M deltas was acknowledged after 9.4 s, because its one core encoded them all again. Its stored chunks were between half and all of
+the target size. I had guessed that a threshold of 2 MiB would cover them. Now every read of over 4 MiB sends its stored chunks.
+
+Two replicas of 1M deltas each, one run on a loaded machine, 9555b9f6 against a01b341d: acknowledged after 2.7 and 4.2 s before, and 0.42 and 0.70 s after, with 20.5 and 20.4 MB sent.
+The latter includes the shorter ID tables, so the unchanged chunks cost about 1%.
 
 The replacement is two edits of one commit. Release 0.3.1 indexes the chunks again only after an edit that changes their number, and two chunks can become two others.

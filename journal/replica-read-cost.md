@@ -22,13 +22,19 @@ differ by a quarter between runs; resident memory repeats within 5%. The shares 
 | A transcript is verified and stored without joining it to its files part: `memmove` on the sync thread | 93 ms | 57 ms, with the framing changes of the same time |
 | A step of preparation keeps the later runs that it has listed. Listing them in each step was quadratic while the download was ahead | Half of the steps' time | One listing for each commit of the download |
 | A read that drops small weaves ends the preparation of their runs. I first missed that it loaded them again after *ready* | 400 ms | 0 |
+| A download's files parts bypass the page cache, and reach their replay in memory | 33 MB of new pages, about 170 ms on the storm's machines, and three reads of each | Not measured there alone. Here, checking transcripts fell from 27 to 13 ms |
 | Idle time during a download moves the tree, and with a head view queues the history's small files | 13 and 73 ms after the last files part | Not measured alone. A test shows that the read needs no chunk |
 
 `read_files` printed its result from a 118 MB spool file, and now prints it while it reads. JSON-RPC cannot retract a result, so a late error adds a second `result` of `null`. The
 other options were a line with the ID `null`, which the released Python client cannot dispatch, and a spool with direct I/O, on a disk that eight replicas share.
 
+Escaping its texts took 177 ms, and now tests eight bytes at a time. The storm's RPC client held the whole response twice, and now keeps a digest of each file as the library's does,
+which took it from 520 to 254 ms. In one local run each without head views, a replica then used 2,390 ms through RPC, plus that client, and 2,320 ms through the library. The RPC process
+had encoded its backlog before the start, which saves about 55 ms.
+
 ## What did not pay
 
+- **Storing transcripts at a low priority until *ready*.** Not built. By the profiles it takes 0.3 s from *ready*, and adds as much to the rejoin, because the shared disk would be idle meanwhile.
 - **No weaves for single-writer files.** The estimate was 250 ms. After the sweep, all merges of small files take 28 ms, because each reuses the memory of the last. Not built.
 - **Prefetching the leaves of a layer's view.** That function kept its 6.5% of the profile, so its cost is instructions, not cache misses.
 - **Not preparing small files** would save 85 MB of new pages, or 220 ms there, and add about as much decoding after the last files part. Not built.
@@ -37,6 +43,9 @@ other options were a line with the ID `null`, which the released Python client c
 
 With a head view, the path to *ready* is the index (200 ms here), one decompression (150), queuing (100) and reading with provenance (170). No function of the index has more than a
 quarter of it. The replica's own merge adds 1,170 ms: views of layers 300, writing blocks 230, selecting versions 190, resolving 160, planning 130, composing 110.
+
+The traces C1 and C2 are unchanged, at 660M and 961M instructions. C2 takes about 150 ms under that load: selecting versions 33, editing the tree 28, loading and queuing runs 43, the index 24,
+composing 10. Its index alone takes as long as Yrs, and [the fastest earlier design](short-runs.md) was three times slower than Yrs, so transforming offsets again would not meet the target.
 
 ## Old versions
 

@@ -122,7 +122,7 @@ impl Chunk {
         Self::encode(runs).verify_encoding()
     }
 
-    /// As [`Self::encode_verified`], a twentieth smaller, and in about twenty times as long.
+    /// As [`Self::encode_verified`], about 4% smaller, and in about twenty times as long.
     pub fn encode_smallest(runs: &[Run]) -> Result<Self, DecodeError> {
         Self::encode_at_level(runs, IDLE_COMPRESSION_LEVEL).verify_encoding()
     }

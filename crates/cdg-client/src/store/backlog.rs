@@ -1,6 +1,6 @@
 //! Encodes the unacknowledged deltas as the chunks of their upload, before there is a connection.
 //!
-//! The upload then sends stored bytes, and every replica downloads a twentieth less. See
+//! The upload then sends stored bytes, and every replica downloads about 4% less. See
 //! `journal/offline-backlogs.md`.
 
 use std::ops::Range;
