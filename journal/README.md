@@ -43,6 +43,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 
 - [The full agent storm](agent-storm.md)
 - [Blobs in pieces, spread over shards](blob-pieces.md)
+- [Blocks by hash, through caches](caches.md)
 - [A log of delta ranges, read and rewritten by jobs](delta-ranges.md)
 - [Which versions replicas compare](divergence-detection.md)
 - [Storm fan-out: who merges](fan-out.md)
