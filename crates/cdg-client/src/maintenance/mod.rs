@@ -113,6 +113,8 @@ impl Maintenance {
     /// is building them, it waits for that one.
     pub fn request_snapshots(&mut self, deadline: Instant) {
         self.requested_deadline = self.requested_deadline.max(Some(deadline));
+        // The caller must not wait for that job, which continues by itself.
+        self.worker.take_if(|worker| worker.job == Job::Backlog);
     }
 
     /// Returns whether the work of [`Self::request_snapshots`] has yet to end.
