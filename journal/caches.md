@@ -78,7 +78,7 @@ The extra copies on a slow host are probes. The test first allowed three copies,
 
 ## What stands in the way
 
-- **The machines' cores.** They were 80% busy. Of about 33 core-seconds on a machine, the cache took 1.5 to 1.9 and the sync threads 8. Zeroing new
+- **The machines' cores.** They were 80% busy. Of about 33 core-seconds on a machine, the cache took about 2 and the sync threads 8. Zeroing new
   pages was about 45% of the first and 40% of the second. Hashing and decryption were 8 to 9% of a sync thread, and the copies on loopback 2%.
   A cache that touched its memory at its start would save about 2% of the machine's time; that only moves the work, so it was not done.
 - **One reference for each entry and replica.** 300 backlogs make 180,000, and 1,000 would make 2 million, about 500 MB from the host. Blocks that hold
