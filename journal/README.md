@@ -47,6 +47,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [A log of delta ranges, read and rewritten by jobs](delta-ranges.md)
 - [Which versions replicas compare](divergence-detection.md)
 - [Storm fan-out: who merges](fan-out.md)
+- [Head views: merging once for many replicas](head-views.md)
 - [Pacing and the fleet's tail](fleet-pacing.md)
 - [Fleet traffic: CPU for each upload, failover and scale-out](fleet.md)
 - [Any node as an entry point](forwarding.md)

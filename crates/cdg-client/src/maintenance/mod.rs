@@ -28,7 +28,7 @@ const MIN_BULK_READ_TIME: Duration = Duration::from_millis(500);
 /// While requests arrive, saving a snapshot is followed by a pause this many times as long.
 const SNAPSHOT_BACKOFF_FACTOR: u32 = 10;
 /// The requests that follow a read through a head view get this long before its merges delay them.
-const CONFIRMATION_DELAY: Duration = Duration::from_millis(500);
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// The delay after a failure, such as a full disk.
 const RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A store is quiescent when it has not changed for this long.

@@ -101,7 +101,10 @@ impl Replica {
     /// Returns whether another call has work at once.
     pub fn prepare_merges(&mut self) -> Result<bool, Error> {
         self.refresh()?;
-        Ok(self.confirm_next_file_view()? || self.document.prepare_merges()?)
+        if self.get_head_view_status().unconfirmed_file_count > 0 {
+            return self.confirm_next_file_view();
+        }
+        Ok(self.document.prepare_merges()?)
     }
 
     /// Ingests the runs that others have stored. Returns whether there were any.

@@ -22,11 +22,11 @@ const NICE_INCREMENT: i32 = 10;
 /// The largest file limits what more threads could gain.
 const MAX_THREAD_COUNT: usize = 8;
 const MAX_QUEUED_INPUT_COUNT: usize = 8;
-/// A view follows the last large upload by this long, or by the second if others have been announced.
+/// A view of the head follows the last large upload by this long, unless others have been announced.
 const QUIET_TIME: Duration = Duration::from_millis(20);
-const EXPECTED_UPLOAD_TIMEOUT: Duration = Duration::from_millis(500);
-/// The longest time for which large uploads defer a view.
-const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(4);
+/// The longest time for which large uploads defer that view. An early one makes the final merge slower,
+/// and a replica that reads meanwhile requests its own.
+const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(15);
 /// The time between two views of the head that differ only by live edits, or that replicas do not read.
 const LIVE_INTERVAL: Duration = Duration::from_secs(1);
 const BLOB_TIMEOUT: Duration = Duration::from_secs(10);
@@ -234,7 +234,7 @@ impl Merger {
         let time = match (self.has_bulk_since_view(), self.expected_deltas.is_empty()) {
             (false, _) => change_time + LIVE_INTERVAL,
             (true, true) => self.last_bulk.0 + QUIET_TIME,
-            (true, false) => self.last_bulk.0 + EXPECTED_UPLOAD_TIMEOUT,
+            (true, false) => change_time + MAX_DEFERRAL_TIME,
         };
         Some(time.max(self.request_time.map_or(time, |time| time + LIVE_INTERVAL)))
     }

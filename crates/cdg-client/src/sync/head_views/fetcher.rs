@@ -23,7 +23,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_PROGRESS_DELTA_COUNT: u64 = 5_000;
 /// A catch-up ends after this long without progress; the second while the nodes have mergers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-const MERGING_TIMEOUT: Duration = Duration::from_secs(10);
+const MERGING_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often an idle merger is asked again, and a running one is told that the catch-up continues.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);

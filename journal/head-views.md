@@ -1,0 +1,92 @@
+# Head views: merging once for many replicas
+
+## Problem
+
+In the `mixed` storm each of 300 replicas spent about 4 s of its one core before it was ready, and most of that repeated one merge.
+[Earlier work](storm-merge-cost.md) had left the merge with a flat profile. A prototype had compared what the nodes could ship:
+
+| Shipped | Extra MB | Engine CPU of a replica, ms |
+| --- | --- | --- |
+| Nothing | 0 | 1,650 |
+| Whole snapshots | 74 | 630 |
+| Their structure, with text from the chunks | 27 | 830 |
+| The visible spans of the head | 1.9 | 510 |
+
+[head-views.md](../docs/internals/head-views.md) describes the result.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where a view finds its text | In the weave's queue of unmerged runs, and in its snapshot | The prototype's own tables. They read faster (510 ms), but the confirming merge would decode and hold all text again, and a missing view would waste them. Not built |
+| How a span names characters | By actor, and index among that actor's insertions into the file | By insertion in log order: a replica has its own backlog first, and joins runs differently. The address costs 2.05 MB against 1.9 |
+| Which files | Those with 256 splices: 200 of 16,200 | All. The others have one writer, and their time is decoding, which a view does not save |
+| How a merger gets the log | From its node's storage | As a client, like the viewer's worker. It would queue behind the 300 downloads that it is meant to precede. Not built |
+| Which version | The head, and on request the version that a replica reads | Only the head. While the thread grows, two nodes never have the same head, and every large file has concurrent splices beyond any earlier view |
+| Waiting for a view | Never. A read takes the largest files last, and looks for the view before each | A timeout, which can only lose against the own merge |
+| Where the confirming merge runs | In steps on the replica's thread | On another thread with a second document: it repeats the index and the decoding, and doubles the memory. Not built |
+| Working directories | No views | Files on disk outlive a crash, and the next scan would publish a wrong view as the user's edit. A checkout also merges every concurrent file at once, to list conflicts, so it would end no sooner |
+
+## Measurements
+
+**One core, from memory.** A throwaway harness ingests the storm's files parts into stored snapshots, reads all text and provenance, and edits. CPU ms of single
+runs on a machine with a load of 85 to 120, which varies them by 20%; compare within a row. Memory is the peak's growth.
+
+| Change | Without | With |
+| --- | --- | --- |
+| The view, until the edit is read back | 1,849; 133 MiB | 962; 121 MiB |
+| The same, until the own merge has confirmed it | 1,849 | 1,965; 168 MiB |
+| Not resolving runs during the download while a view is expected: until the edit; until confirmed | 2,047; 2,514; 275 MiB | 1,250; 2,470 (a slower moment); 194 MiB |
+| Confirming the largest file first, not last | 179 MiB | 168 MiB |
+
+Of the 820 ms in a profile of the first row, the view's decoding and reading are about 150. The rest is the index (200), zstd (110), and queueing and reading 16,000 small files.
+
+**The merger**, on 8 threads of that machine: 2.2 CPU s for the whole log at once, of which the last build takes 0.41 s on its busiest thread. In four rounds that each resolve their
+runs it takes 2.6 CPU s, and the last build 0.10 s on that thread. A second key with the same files takes 15 ms. It peaks at 420 to 535 MiB.
+
+**An idle 32-core machine**, 22e4a074 with `head_view_min_deltas` 0 and with the default, three alternating runs, without LTO. The mergers start cold, with the replicas,
+so the view arrives during the read. `cdg-bench storm --profile mixed`, median replica:
+
+| Case | Measure | Without | With |
+| --- | --- | --- | --- |
+| `--processes 1 --empty-stores`: 20M deltas | Ready, s | 1.71, 1.62, 1.54 | **1.06, 0.93, 0.97** |
+| | Confirmed, s | | 2.31, 1.91, 1.73 |
+| | CPU until ready; until confirmed, s | 2.0, 1.9, 1.8 | 1.45, 1.24, 1.26; 2.7, 2.2, 2.0 |
+| `--processes 17 --rpc` | Ready, s | 3.15, 3.40, 3.04 | 2.83, 2.53, 2.49 |
+| | Confirmed, s | | 3.77, 3.69, 3.56 |
+| | Peak MiB | 311, 303, 305 | 279, 280, 276 |
+
+So an empty store meets 1 s in two runs of three, on loopback and with a second core for its sync thread. It does not on one core: that needs 1.25 s of CPU.
+
+**Full size**, ad630490, before requested versions and the later rows above, on noisier machines than the runs without views. Seconds at p50 and p99:
+
+| Route | Replicas with a view | CPU until ready | Ready | Confirmed | Peak MiB |
+| --- | --- | --- | --- | --- | --- |
+| Caches, without views (b5f05670, two runs) | | 3.6, 4.4; 3.4, 4.4 | 4.7, 5.7; 4.1, 5.3 | | 382; 391 |
+| Caches, uploads until 4 s | 63 | 3.4, 4.4 | 6.0, 6.8 | 5.9, 7.8 | 417 |
+| Caches, uploads until 2.8 s | 300 | 2.6, 3.6 | 4.1, 6.9 | 5.1, 9.1 | 400 |
+| Direct, without views (b5f05670) | | 3.6, 4.6 | 7.6, 7.9 | | 412 |
+| Direct | 300 | 2.4, 3.1 | 6.6, 8.4 | 7.7, 9.6 | 390 |
+| Caches, unequal backlogs, the last upload at 9.4 s | 187 | 3.5, 5.9 | 11.0, 15.0 | 12.2, 15.3 | 389 |
+
+Views took about 1 s of CPU from the median replica's path to ready, and left the p99 to the machines that lose a third of their cores to the hypervisor.
+**Ready in 3 s, confirmation in 7 s at p99, and 300 MiB were all missed in those runs.** [storm-time.md](storm-time.md) has the later ones.
+
+## Wrong guesses
+
+- I expected early views to be harmless, and built one after a pause of 0.5 s in the uploads and at least every 4 s. The two runs with long upload phases are those in which
+  views came late. An early build packs every weave, which the next upload expands again, and it cannot be interrupted. That is the likely cause; it was not isolated. The
+  merger now waits for every announced backlog, because a replica that reads earlier requests its own version.
+- I expected resolving during the download to be free, because it runs only while the replica waits. It touches 80 MiB more, and on a machine whose cores are all busy it delays the download.
+- For the same reason the confirming merge delayed rejoin: the median replica used 0.8 s of CPU between ready and the last transcript, against 0.2 to 0.3 without views. It now waits for transcripts that will arrive within
+  2.5 s, which makes the confirmation later. Neither this nor the first change was measured by itself.
+
+## What stands in the way
+
+- A replica still indexes and decodes all 15M deltas before it reads: about 0.65 s here, and more than twice that on the storm's machines. The files parts arrive 2.5 to 2.9 s after the start.
+- A start from an empty store cannot skip much by shipping text: the head has 112 MB, of about 125 MB that were ever inserted. Only reading single files on demand, without the history, would be much faster.
+  That needs a store that may hold a delta without its dependencies.
+- Queued runs and decoded views stay in memory until the merge: 48 bytes a run and 20 a span, about 35 MiB together.
+- The merger keeps the decoded chunks of small files, in case they grow, and copies text that it never reads. That is about a third of its memory, by the sizes of the columns.
+- A step of the confirmation merges one whole file. The largest has 23% of the view, and a request waits behind it.
+- Mergers run at `nice` 10, so a node whose cores are all busy delivers its view late or never. The replicas then merge as they would without views.
