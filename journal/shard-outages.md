@@ -32,3 +32,10 @@ thread with a lost blob also waits while any shard is unavailable.
 
 The unavailable shard keeps its copy whatever the sync does, and the host repeats the erasure until it succeeds. So the sync says that,
 and only `cdg redact` fails.
+
+## A cut link is no outage
+
+The fault harness once failed a clone for 120 s while one link between two of four nodes was cut. The client's node heard nothing from the leader of a blob's shard,
+took that for an outage after 3 s, and read the blob from the thread's shard, which never had it. Earlier runs probably passed because no blob had that pair of nodes.
+The invariant: a node that knows of a member with more links does not decide on an outage. It sends the operation, with its fallback, along its indirect route.
+`a_node_that_is_cut_from_a_leader_lets_its_indirect_route_decide_on_an_outage` gave the same error before the change.

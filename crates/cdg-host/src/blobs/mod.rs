@@ -359,7 +359,7 @@ impl BlobService {
         };
         let (mut tasks, mut unroutable) = (BTreeMap::new(), create_task());
         for (index, operation) in operations.into_iter().enumerate() {
-            let route = self.route_operation(context, &project, operation);
+            let route = self.route_operation(context, &project, operation, may_forward);
             for shard in route.shards.clone() {
                 let (state, mut access) =
                     (&context.shards[shard], route.get_access(shard, shard_count));

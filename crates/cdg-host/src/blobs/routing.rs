@@ -65,10 +65,29 @@ impl BlobService {
         context: &Context,
         project: &str,
         operation: BlobOperation,
+        may_forward: bool,
     ) -> OperationRoute {
         let shard_count = context.config.shard_count;
         let has_fallbacks = context.cluster_version >= Version::V4;
         let select_shard = |key: u32| key % shard_count..key % shard_count + 1;
+        // A leader that this node does not know may only be cut from it. The indirect route reaches
+        // more members, so it gets the operation with its fallback, and decides on the outage.
+        if let BlobOperation::InShard {
+            is_fallback: true, ..
+        } = &operation
+            && has_fallbacks
+            && may_forward
+            && self.indirect_route.is_some()
+            && let Some(id) = operation.get_inner().get_movable_blob()
+            && let shard = get_blob_shard(&id, shard_count)
+            && !has_leader(context, shard)
+        {
+            return OperationRoute {
+                shards: select_shard(shard),
+                operation,
+                is_explicit: false,
+            };
+        }
         let (shards, is_explicit) = match &operation {
             BlobOperation::InShard {
                 shard_key,
@@ -82,7 +101,12 @@ impl BlobService {
                 if !(is_moved && has_fallbacks)
                     || matches!(**operation, BlobOperation::Redact { .. })
                 {
-                    return self.route_operation(context, project, (**operation).clone());
+                    return self.route_operation(
+                        context,
+                        project,
+                        (**operation).clone(),
+                        may_forward,
+                    );
                 }
                 (select_shard(*shard_key), true)
             }

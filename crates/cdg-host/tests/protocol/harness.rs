@@ -96,6 +96,8 @@ pub struct World {
     pub piece_bytes: usize,
     /// The size of the largest batch that was proposed.
     pub max_batch_bytes: usize,
+    /// The requests that nodes have sent to other members, by address. None is answered.
+    pub forwarded_requests: Vec<(String, Request)>,
     replication_queue: VecDeque<HostOutput>,
     pipes: BTreeMap<ConnectionId, Pipe>,
     raw_inputs: BTreeMap<ConnectionId, BytesMut>,
@@ -141,6 +143,7 @@ impl World {
             cluster: ClusterIdentity::default(),
             piece_bytes: usize::MAX,
             max_batch_bytes: 0,
+            forwarded_requests: Vec::new(),
             replication_queue: VecDeque::new(),
             pipes: BTreeMap::new(),
             raw_inputs: BTreeMap::new(),
@@ -496,6 +499,9 @@ impl World {
                 HostOutput::Close { connection } => {
                     woken_replicas.extend(self.remove_pipe(connection))
                 }
+                HostOutput::Forward {
+                    address, request, ..
+                } => self.forwarded_requests.push((address, request)),
                 output => self.replication_queue.push_back(output),
             }
         }

@@ -6,7 +6,7 @@ use cdg_host::read_next_blobs;
 use cdg_host::store::MemoryShards;
 use cdg_sync::{MemoryStore, ReplicaStore};
 use cdg_wire::blobs::get_blob_shard_key;
-use cdg_wire::{BLOB_PIECE_BYTES, ShardId, get_thread_shard};
+use cdg_wire::{BLOB_PIECE_BYTES, BlobOperation, ClientFrame, Request, ShardId, get_thread_shard};
 
 use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World, parse_name};
 use crate::writer::Writer;
@@ -66,6 +66,37 @@ fn a_blob_is_served_during_the_outage_of_its_shard_and_at_once_after_it() {
         assert!(download_blob(&mut world, id).as_ref() == Some(&content));
         assert!(list_stored_contents(&world.nodes[1].shards, get_other_shard()) == [content]);
     }
+}
+
+#[test]
+fn a_node_that_is_cut_from_a_leader_lets_its_indirect_route_decide_on_an_outage() {
+    const REQUEST_COUNT: u64 = 3;
+    let mut world = World::new();
+    let host = &mut world.nodes[world.leader].host;
+    host.handle_leadership_lost(get_other_shard());
+    host.set_indirect_route(Some("1".into()));
+    let operation = BlobOperation::Get {
+        id: BlobId::compute(&generate_content(100)),
+        index: 0,
+        max_bytes: 1000,
+    };
+    let request = Request::Blobs {
+        project: "project".into(),
+        operations: vec![BlobOperation::InShard {
+            shard_key: 1 - get_other_shard(),
+            is_fallback: true,
+            operation: operation.into(),
+        }],
+    };
+    let mut connection = world.connect_raw(WRITER_TOKEN);
+    for id in 0..REQUEST_COUNT {
+        let request = request.clone();
+        let frames = world.exchange_frames(&mut connection, ClientFrame::Request { id, request });
+        assert!(frames.is_empty(), "{frames:?}");
+        world.advance_time(4000);
+    }
+    let expected = vec![("1".to_owned(), request); REQUEST_COUNT as usize];
+    assert_eq!(world.forwarded_requests, expected);
 }
 
 #[test]
