@@ -21,18 +21,8 @@ const WIDE_SEARCH: [CParameter; 3] = [
     CParameter::HashLog(20),
 ];
 
-/// Starts a frame that zstd decoders skip (RFC 8878, section 3.1.2), whatever its lowest four bits are.
-/// A 32-bit length follows.
-const SKIPPABLE_FRAME_MAGIC: u32 = 0x184d_2a50;
-const ANNEX_KIND_MASK: u32 = 15;
-
-/// The content of a skippable frame.
-#[derive(Clone, Copy)]
-pub(crate) struct Annex<'a> {
-    /// Below 16.
-    pub kind: u8,
-    pub bytes: &'a [u8],
-}
+/// Starts a frame that zstd decoders skip (RFC 8878, section 3.1.2). A 32-bit length follows.
+const SKIPPABLE_FRAME_MAGIC: [u8; 4] = 0x184d_2a50u32.to_le_bytes();
 
 thread_local! {
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::default();
@@ -106,15 +96,17 @@ pub(crate) fn write_compressed_with_prefix(
 }
 
 /// As [`write_compressed`], with `annex` in a skippable frame, which [`Reader::read_compressed`] ignores.
-pub(crate) fn write_compressed_with_annex(output: &mut Vec<u8>, bytes: &[u8], annex: Annex<'_>) {
+pub(crate) fn write_compressed_with_annex(output: &mut Vec<u8>, bytes: &[u8], annex: &[u8]) {
     let mut frame = Vec::with_capacity(compress_bound(bytes.len()));
     COMPRESSOR
         .with_borrow_mut(|context| context.compress(&mut frame, bytes, 1))
         .expect("compression into a buffer of the zstd bound succeeds");
-    let magic = (SKIPPABLE_FRAME_MAGIC | u32::from(annex.kind)).to_le_bytes();
-    let length = (annex.bytes.len() as u32).to_le_bytes();
+    let length = (annex.len() as u32).to_le_bytes();
     write_varint(output, (bytes.len() as u64) << 1 | 1);
-    write_bytes(output, &[&magic, &length, annex.bytes, &frame].concat());
+    write_bytes(
+        output,
+        &[&SKIPPABLE_FRAME_MAGIC, &length, annex, &frame].concat(),
+    );
 }
 
 fn compress_with_wide_search(
@@ -337,21 +329,17 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads a compressed section, and returns its annex if [`write_compressed_with_annex`] wrote it.
-    pub(crate) fn read_annex(&mut self) -> Result<Option<Annex<'a>>, DecodeError> {
+    pub(crate) fn read_annex(&mut self) -> Result<Option<&'a [u8]>, DecodeError> {
         let prefix = self.read_u32()?;
         if prefix & 1 == 0 {
             return self.read_slice(prefix as usize >> 1).map(|_| None);
         }
-        let mut reader = Self::new(self.read_bytes()?);
-        let magic = reader.read_array().map_or(0, u32::from_le_bytes);
-        if magic & !ANNEX_KIND_MASK != SKIPPABLE_FRAME_MAGIC {
+        let Some(frames) = self.read_bytes()?.strip_prefix(&SKIPPABLE_FRAME_MAGIC) else {
             return Ok(None);
-        }
+        };
+        let mut reader = Self::new(frames);
         let length = u32::from_le_bytes(reader.read_array()?);
-        Ok(Some(Annex {
-            kind: (magic & ANNEX_KIND_MASK) as u8,
-            bytes: reader.read_slice(length as usize)?,
-        }))
+        reader.read_slice(length as usize).map(Some)
     }
 
     /// Skips a section written by [`write_compressed`] and returns its decompressed size.

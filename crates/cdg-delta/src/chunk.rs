@@ -26,15 +26,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_graph::DeltaId;
 
 use crate::binary::{
-    Annex, Reader, append_checksum, verify_checksum, write_compressed, write_compressed_with_annex,
+    Reader, append_checksum, verify_checksum, write_compressed, write_compressed_with_annex,
     write_varint,
 };
 use crate::body::Columns;
 use crate::external_id_table::{
-    ExternalIdTable, decode_external_id_table, encode_external_id_table, select_table_kind,
+    ExternalIdTable, decode_external_id_table, encode_external_id_table,
 };
 use crate::header_codec::HeaderEncoder;
 use crate::keystroke_times::{KeystrokeTimes, encode_keystroke_times};
@@ -107,9 +106,8 @@ impl Chunk {
             descriptor.extend(transcript.compute_digest());
             let times = encode_keystroke_times(runs);
             if times.len() <= KEYSTROKE_TIME_ALLOWANCE_BYTES + byte_count / KEYSTROKE_TIME_DIVISOR {
-                let kind = select_table_kind(runs);
-                let bytes = &encode_external_id_table(runs, kind).expect("the kind is known");
-                write_compressed_with_annex(&mut keystrokes, &times, Annex { kind, bytes });
+                let table = encode_external_id_table(runs);
+                write_compressed_with_annex(&mut keystrokes, &times, &table);
             }
         }
         let (mut output, code) = encode_files_part(runs, &keystrokes, &descriptor, level);
@@ -373,7 +371,7 @@ impl Chunk {
         Ok(())
     }
 
-    fn find_external_id_table(&self) -> Result<Option<Annex<'_>>, DecodeError> {
+    fn find_external_id_table(&self) -> Result<Option<&[u8]>, DecodeError> {
         match self.get_keystroke_block() {
             [] => Ok(None),
             block => Reader::new(block).read_annex(),
@@ -381,26 +379,18 @@ impl Chunk {
     }
 
     /// Decodes the hashes of the external IDs from the files part. Returns `None` for a chunk of version 2,
-    /// and for one that release 0.3 has encoded. `list_messages` returns the sequence numbers of an actor's
-    /// known messages from a delta on, which must include those of this chunk.
-    pub fn decode_external_id_table<'a>(
-        &self,
-        list_messages: impl Fn(DeltaId) -> &'a [u32],
-    ) -> Result<Option<ExternalIdTable>, DecodeError> {
-        (self.find_external_id_table()?).map_or(Ok(None), |annex| {
-            decode_external_id_table(annex, list_messages)
-        })
+    /// and for one that release 0.3 has encoded.
+    pub fn decode_external_id_table(&self) -> Result<Option<ExternalIdTable>, DecodeError> {
+        (self.find_external_id_table()?.map(decode_external_id_table)).transpose()
     }
 
     fn verify_external_id_table(&self, runs: &[Run]) -> Result<(), DecodeError> {
-        if let Some(annex) = self.find_external_id_table()?
-            && encode_external_id_table(runs, annex.kind).is_some_and(|table| table != annex.bytes)
-        {
-            return Err(DecodeError::Invalid(
+        match self.find_external_id_table()? {
+            Some(table) if table != encode_external_id_table(runs) => Err(DecodeError::Invalid(
                 "the external ID table of the files part does not match the transcript",
-            ));
+            )),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     fn get_transcript_block(&self) -> Result<&[u8], DecodeError> {

@@ -50,10 +50,7 @@ impl PendingExternalIds {
         while let Some(delta) = remaining.pop_first() {
             let chunk = source.read_chunk(delta, false)?;
             let report_damage = |cause| Error::CorruptChunk { delta, cause };
-            let list_messages =
-                |id: DeltaId| index.runs.list_messages(id.actor, id.sequence..u32::MAX);
-            let table = chunk.decode_external_id_table(list_messages);
-            let Some(table) = table.map_err(report_damage)? else {
+            let Some(table) = chunk.decode_external_id_table().map_err(report_damage)? else {
                 self.unlisted_ranges.extend(ranges.clone());
                 break;
             };
@@ -71,8 +68,8 @@ impl PendingExternalIds {
     }
 
     pub fn list_messages(&self, external_id: &str) -> impl Iterator<Item = DeltaId> {
-        let messages = ExternalIdHash::list_forms(external_id).map(|hash| self.messages.get(&hash));
-        messages.into_iter().flatten().flatten().copied()
+        let messages = self.messages.get(&ExternalIdHash::compute(external_id));
+        messages.into_iter().flatten().copied()
     }
 
     /// Returns whether only the transcript has the external IDs of a scanned `range` of `actor`.
