@@ -58,6 +58,12 @@ so the view arrives during the read. `cdg-bench storm --profile mixed`, median r
 
 So an empty store meets 1 s in two runs of three, on loopback and with a second core for its sync thread. It does not on one core: that needs 1.25 s of CPU.
 
+**`typing` gains less.** Its view has 1.17M spans in 2.6 MB. With 8 replicas on one core of the loaded machine, one run each, CPU until ready fell from 0.80 to 0.51 s, but
+rose to 1.06 s until confirmed, and the peak from 196 to 224 MiB. So views cost a third more CPU in all there, which counts against them where replicas share cores.
+That run needed the mergers at `nice` 0: at `nice` 10, under a load of 110, no view arrived in time.
+
+With `--processes 8 --arrival-s 16` on the loaded machine, six replicas read through a view, and every observation was right.
+
 **Full size**, ad630490, before requested versions and the later rows above, on noisier machines than the runs without views. Seconds at p50 and p99:
 
 | Route | Replicas with a view | CPU until ready | Ready | Confirmed | Peak MiB |
@@ -68,6 +74,8 @@ So an empty store meets 1 s in two runs of three, on loopback and with a second 
 | Direct, without views (b5f05670) | | 3.6, 4.6 | 7.6, 7.9 | | 412 |
 | Direct | 300 | 2.4, 3.1 | 6.6, 8.4 | 7.7, 9.6 | 390 |
 | Caches, unequal backlogs, the last upload at 9.4 s | 187 | 3.5, 5.9 | 11.0, 15.0 | 12.2, 15.3 | 389 |
+
+At 0afac22a, four cached runs needed 2.3 s of CPU until ready at p50, were ready in 6.3 to 7.6 s at p99, and confirmed in 8.1 to 9.6.
 
 Views took about 1 s of CPU from the median replica's path to ready, and left the p99 to the machines that lose a third of their cores to the hypervisor.
 **Ready in 3 s, confirmation in 7 s at p99, and 300 MiB were all missed in those runs.** [storm-time.md](storm-time.md) has the later ones.
