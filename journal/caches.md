@@ -38,10 +38,12 @@ landed between the rows, so only columns compare.
 | b5f05670 | **6.3, 5.9; 5.7, 5.3** | 26.0; 7.9 | 21.9 |
 | The same, with four caches paused halfway | 6.7; 6.6 | | |
 | ad630490, with head views, on machines that lost up to half of their cores to the hypervisor | 8.1, 8.3; 6.8, 6.9 | 25.9; 8.4 | 25.8 |
+| 0afac22a, the range of four runs | 6.7 to 7.8; 6.3 to 7.6 | | |
 
 The targets of 5 and 3 s are missed in those runs. At b5f05670, all caches together got 249 to 251 MB from the host, including the thread's
 earlier history, which is one copy. They exchanged 9.1 GB, and none sent more than 1.3 times its share. Of the host's 732 MB, the rest
-went to replicas directly: their first windows, the message that each reads, and the entries near their own.
+went to replicas directly: their first windows, the message that each reads, and the entries near their own. At 0afac22a the caches got 265 to 275 MB
+for a log of 188, with 10 to 39 probes and 7 to 13 sources left as slow: on saturated machines, healthy peers are sometimes blamed.
 
 ### Faults
 
@@ -75,6 +77,8 @@ The extra copies on a slow host are probes. The test first allowed three copies,
 | Head views through the cache (7c1d6a22) | 38 copies leave the mergers instead of 300, by construction. Caches do not exchange them, because only the host tracks caches. Not measured alone |
 | A replica takes 3 MiB at a time, and its cache prefetches the rest (2fe81c77) | The sync threads of four replicas first touched 92, 111, 133 and 143 MB before, and 71, 85, 126 and 130 after. One run each, with other commits between them |
 | Transcripts wait until seven eighths of the cached replicas have the files, not three quarters (2fe81c77) | Not measured. With a stricter share, a tenth of the caches could hold back everyone |
+| Downloads through caches get four times a busy host's budget | At 0afac22a that budget was 20 MB/s, and replica machines were 55 to 70% idle during the uploads while 35 MB of files parts waited. In the simulator, with 40 backlogs of 1.9 MB and no CPU costs: acknowledged in 304 ms instead of 288, and ready in 328 instead of 357. Not measured alone on machines |
+| A session's own frames go before its cache's blocks | A fast cache filled the inbox in every turn, so a requested message waited: 1.1 s at p99 at 0afac22a. Found by reading the code; the simulator's replicas commit in no time, so it has no test. Not measured alone |
 
 ## What stands in the way
 

@@ -19,7 +19,7 @@ use super::requests::{SessionProgress, SyncRequests};
 use super::socket::{Socket, Transport};
 use super::transcripts::TranscriptFetcher;
 use super::uploader::Uploader;
-use super::{Cause, ReplicaStore, SyncError, SyncStatus};
+use super::{Cause, ReplicaStore, SocketId, SyncError, SyncStatus};
 
 /// How long a relayed session with a large backlog waits for a connection to its host.
 const RELOCATION_TIMEOUT_MS: u64 = 250;
@@ -253,7 +253,11 @@ impl Session {
         requests
             .extension
             .record_round_trip(transport, &self.socket);
-        self.receive_from_follower(transport);
+        // A cache can fill the inbox in every turn, so the session's own frames go before its blocks.
+        let cache_id = self.get_cache_id();
+        if cache_id.is_none() {
+            self.receive_from_follower(transport);
+        }
         while let Some(frame) = self.receive_frame()? {
             match frame {
                 // A rotation of the cluster secret invalidates receipts. The next session has new ones.
@@ -394,7 +398,14 @@ impl Session {
                 frame => self.inbox.add_frame(frame)?,
             }
         }
+        if cache_id.is_some() && cache_id == self.get_cache_id() {
+            self.receive_from_follower(transport);
+        }
         Ok(())
+    }
+
+    fn get_cache_id(&self) -> Option<SocketId> {
+        Some(self.follower.as_ref()?.cache.as_ref()?.id)
     }
 
     fn find_restore_refusal(&self, cluster: ClusterIdentity) -> Option<Cause> {

@@ -15,6 +15,9 @@ use crate::shard_host::{SessionKind, ThreadTable};
 const TURN_BYTES: usize = 256 << 10;
 /// The number of small turns, and of large ones, in one call of [`crate::Host::run_deferred_work`].
 const TURN_COUNT: usize = 8;
+/// Downloads through caches may use this many times the budget of a busy node. One copy of the files
+/// parts then keeps up with the uploads, and replicas store it while their cores are idle.
+const BUSY_CACHED_COST_DIVISOR: usize = 4;
 /// With this many sessions, other clients of a cache probably need the same blocks.
 const MIN_SHARING_SESSION_COUNT: u64 = 16;
 
@@ -171,7 +174,7 @@ impl Distributor {
                 && (priority == Priority::Files || self.leave_transcript_queue(connection))
             {
                 let sent_bytes = self.serve_turn(context, threads, connection, priority)
-                    / self.estimate_copy_count(threads, connection);
+                    / self.get_cost_divisor(context, threads, connection);
                 self.scheduler.record_large_turn(sent_bytes);
                 large_bytes += sent_bytes;
             }
@@ -187,14 +190,24 @@ impl Distributor {
         })
     }
 
-    /// Returns about how many clients receive each byte that leaves this node for `connection`. A
-    /// relaying node gets each payload once for all its sessions.
-    fn estimate_copy_count(&self, threads: &ThreadTable, connection: ConnectionId) -> usize {
-        (self.downloads.get(&connection))
-            .filter(|download| download.credit.is_relayed() && download.blocks.is_none())
-            .map_or(1, |download| {
+    /// Returns how many of the bytes for `connection` count as one in the budget of large downloads.
+    fn get_cost_divisor(
+        &self,
+        context: &Context,
+        threads: &ThreadTable,
+        connection: ConnectionId,
+    ) -> usize {
+        match self.downloads.get(&connection) {
+            Some(download) if download.blocks.is_some() => match context.admission.is_busy() {
+                true => BUSY_CACHED_COST_DIVISOR,
+                false => 1,
+            },
+            // A relaying node gets each payload once for all its sessions.
+            Some(download) if download.credit.is_relayed() => {
                 threads[download.thread].sessions.len().isqrt()
-            })
+            }
+            _ => 1,
+        }
     }
 
     /// Returns the size of what the session received.
