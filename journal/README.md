@@ -12,7 +12,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Defining and finding conflicts](conflict-detection.md)
 - [What a document keeps in memory](document-caches.md)
 - [Chunks of format 2](format-2-chunks.md)
-- [External ID tables: shorter, but still in the files part](external-id-tables.md)
+- [External ID tables: 64-bit hashes in the files part](external-id-tables.md)
 - [Keystroke times in the files part](keystroke-times.md)
 - [Conflicts by line, and the three-way check](line-conflicts.md)
 - [The merge engine](merge-engine.md)

@@ -18,7 +18,7 @@ One run each of four replicas on a loaded machine:
 
 | | Before | `--idle-s 12` |
 | --- | --- | --- |
-| Bytes sent by the four | 2,309,066 | 2,195,162, which includes the [shorter ID tables](external-id-tables.md) |
+| Bytes sent by the four | 2,309,066 | 2,195,162, which includes the [48-bit ID tables](external-id-tables.md), since removed |
 | Acknowledged, ms, median | 450 | 184 |
 | zstd compression on the sync thread, ms | 105 | 0 |
 
@@ -30,6 +30,6 @@ In the unequal storm, the replica with 2.4M deltas was acknowledged after 9.4 s,
 the target size. I had guessed that a threshold of 2 MiB would cover them. Now every read of over 4 MiB sends its stored chunks.
 
 Two replicas of 1M deltas each, one run on a loaded machine, 9555b9f6 against a01b341d: acknowledged after 2.7 and 4.2 s before, and 0.42 and 0.70 s after, with 20.5 and 20.4 MB sent.
-The latter includes the shorter ID tables, so the unchanged chunks cost about 1%.
+The latter includes the 48-bit ID tables, so the unchanged chunks cost about 1%.
 
 The replacement is two edits of one commit. Release 0.3.1 indexes the chunks again only after an edit that changes their number, and two chunks can become two others.

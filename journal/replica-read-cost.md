@@ -25,11 +25,20 @@ differ by a quarter between runs; resident memory repeats within 5%. The shares 
 | A download's files parts bypass the page cache, and reach their replay in memory | 33 MB of new pages, about 170 ms on the storm's machines, and three reads of each | Not measured there alone. Here, checking transcripts fell from 27 to 13 ms |
 | Idle time during a download moves the tree, and with a head view queues the history's small files | 13 and 73 ms after the last files part | Not measured alone. A test shows that the read needs no chunk |
 
-`read_files` printed its result from a 118 MB spool file, and now prints it while it reads. JSON-RPC cannot retract a result, so a late error adds a second `result` of `null`. The
-other options were a line with the ID `null`, which the released Python client cannot dispatch, and a spool with direct I/O, on a disk that eight replicas share.
+`read_files` prints its result from a spool file, 118 MB in the storm. Commit 0535be6b printed it during the read instead, and SPOOL_COMMIT removed that after a model's review.
+JSON-RPC cannot retract a result, so each way to stream breaks a client that follows the released docs when a late chunk is damaged:
+
+| After a late error | Outcome |
+| --- | --- |
+| A second `result` of `null`, and `error` (0535be6b) | A client that tests for `result` reports success: with the partial files if its parser keeps the first key, else with `null`. Strict parsers refuse the line |
+| An unterminated line, then the error; or an error with the ID `null` | Ends the reader thread of the released Python client |
+| The process exits | The client loses the kind `corrupt`, its pipelined requests and its subscriptions |
+| **Nothing is printed before the read has succeeded** | Chosen, as in 0.3.1. The paths are sorted again, and pages and batches are no longer held in memory |
+
+Streaming was not measured alone. A spool with direct I/O was not built, because eight replicas share a disk.
 
 Escaping its texts took 177 ms, and now tests eight bytes at a time. The storm's RPC client held the whole response twice, and now keeps a digest of each file as the library's does,
-which took it from 520 to 254 ms. In one local run each without head views, a replica then used 2,390 ms through RPC, plus that client, and 2,320 ms through the library. The RPC process
+which took it from 520 to 254 ms. In one local run each with streaming and without head views, a replica then used 2,390 ms through RPC, plus that client, and 2,320 ms through the library. The RPC process
 had encoded its backlog before the start, which saves about 55 ms.
 
 ## What did not pay

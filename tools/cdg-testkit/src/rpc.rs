@@ -103,6 +103,11 @@ impl RpcProcess {
             }
         };
         let read_string = |value: &Value| value.as_str().unwrap_or_default().to_owned();
+        assert_ne!(
+            response.get("result").is_some(),
+            response.get("error").is_some(),
+            "a response must have either a result or an error"
+        );
         match response.get("error") {
             Some(error) => Err(Error::Rpc {
                 kind: read_string(&error["data"]["kind"]),

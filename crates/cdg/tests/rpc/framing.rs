@@ -145,7 +145,7 @@ fn files_beyond_the_memory_limit_of_a_result_are_read_whole() {
 }
 
 #[test]
-fn a_failure_after_the_start_of_a_streamed_result_is_its_only_outcome() {
+fn a_late_failure_of_a_large_read_returns_an_error_and_no_result() {
     let (directory, mut replica) = create_replica(None);
     let data_directory = directory.path().join("data");
     let list_files = || {

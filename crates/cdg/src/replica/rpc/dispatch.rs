@@ -24,17 +24,16 @@ impl Session {
         self.output.push_response(Some(recipient), Err(error));
     }
 
-    /// Runs the request in `bytes` and buffers its response. An error ends the process.
-    pub fn handle_request(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
+    /// Runs the request in `bytes` and buffers its response.
+    pub fn handle_request(&mut self, bytes: &[u8]) {
         match parse_request(bytes) {
-            Ok(request) => self.run_request(request)?,
+            Ok(request) => self.run_request(request),
             Err(error) => self.refuse_request(bytes, error),
         }
         self.last_activity_time = Instant::now();
-        Ok(())
     }
 
-    fn run_request(&mut self, request: Request) -> anyhow::Result<()> {
+    fn run_request(&mut self, request: Request) {
         let (method, parameters) = (&request.method, request.params.unwrap_or_default());
         let mut recipient = request.id.map(|id| self.output.add_recipient(id));
         match find_handler(method, &parameters) {
@@ -48,10 +47,6 @@ impl Session {
                     self.send_response(recipient, Err(error));
                 }
             }
-            Ok(Handler::Stream(handle)) => {
-                handle(self, &parameters, recipient)?;
-                self.publish_change();
-            }
             Ok(handler) => {
                 let result = self.run_handler(method, handler, &parameters, true);
                 self.respond_or_fetch(recipient, result, |session| {
@@ -60,7 +55,6 @@ impl Session {
             }
             Err(error) => self.send_response(recipient, Err(error)),
         }
-        Ok(())
     }
 
     pub(super) fn run_handler(
@@ -85,7 +79,7 @@ impl Session {
                 })
             }
             Handler::Session(handle) => handle(self, parameters),
-            Handler::Sync | Handler::Stream(_) => unreachable!("the method returns no result"),
+            Handler::Sync => unreachable!("a sync has no immediate result"),
         }
     }
 

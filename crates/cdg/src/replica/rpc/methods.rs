@@ -50,7 +50,7 @@ const METHODS: &[Method] = define_methods! {
         [PathParameter, VersionParameter, BranchParameter];
     read_file: Handler::Session(Session::read_file),
         [reads::ReadFile, VersionParameter, BranchParameter];
-    read_files: Handler::Stream(Session::read_files),
+    read_files: Handler::Session(Session::read_files),
         [reads::NamePage, VersionParameter, BranchParameter];
     list_files: Read(reads::list_files), [reads::NamePage, VersionParameter];
     blame_file: Read(reads::blame_file), [reads::BlameFile, VersionParameter];

@@ -22,7 +22,7 @@ mod reads;
 mod request;
 mod session;
 mod session_methods;
-mod streaming;
+mod spool;
 mod subscription;
 mod syncing;
 mod writes;
@@ -141,7 +141,7 @@ fn handle_line(session: &mut FairMutexGuard<Session>, line: Line) -> anyhow::Res
 
 /// Returns when the next request may start.
 fn run_request(session: &mut FairMutexGuard<Session>, bytes: &[u8]) -> anyhow::Result<()> {
-    session.handle_request(bytes)?;
+    session.handle_request(bytes);
     if let Some(completion) = session.waiting_write.take() {
         session.flush()?;
         FairMutexGuard::unlocked(session, || completion.recv().ok());

@@ -8,19 +8,19 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::error::Result;
+use super::spool::{Member, Spool, write_json};
 
 /// Limits on how much output, and for how long, pipelined requests may hold back.
 const MAX_BUFFERED_BYTES: usize = 1024 * 1024;
 const MAX_BUFFERED_TIME: Duration = Duration::from_millis(10);
 
-pub fn write_json(buffer: &mut Vec<u8>, value: impl Serialize) {
-    serde_json::to_writer(buffer, &value).expect("results contain no map with non-string keys");
-}
-
 /// A JSON object that is serialized member by member, with no intermediate tree.
 #[derive(Default, Serialize, Deserialize)]
 pub struct JsonObject {
     members: Vec<u8>,
+    /// The value of the last member.
+    #[serde(skip)]
+    spooled: Option<(Spool, Vec<Member>)>,
 }
 
 impl JsonObject {
@@ -30,7 +30,10 @@ impl JsonObject {
         write_json(&mut members, value);
         members.pop();
         members.remove(0);
-        Self { members }
+        Self {
+            members,
+            spooled: None,
+        }
     }
 
     pub fn with(mut self, name: &str, value: impl Serialize) -> Self {
@@ -39,10 +42,10 @@ impl JsonObject {
         self
     }
 
-    /// Adds a member whose `value` is JSON.
-    pub fn with_json(mut self, name: &str, value: Vec<u8>) -> Self {
+    /// Adds the last member: an object of the `members` in `spool`.
+    pub fn finish_with_spooled(mut self, name: &str, spool: Spool, members: Vec<Member>) -> Self {
         self.start_member(name);
-        self.members.extend(value);
+        self.spooled = Some((spool, members));
         self
     }
 
@@ -60,14 +63,6 @@ pub struct Recipient {
     id: Box<RawValue>,
     /// The number of its batch, and its index among the responses of that.
     position: Option<(u64, usize)>,
-}
-
-impl Recipient {
-    /// Returns its response up to the value of the result's first member `name`, unless it is in a batch.
-    pub fn format_result_prefix(&self, name: &str) -> Option<Vec<u8>> {
-        let prefix = format!(r#"{{"jsonrpc":"2.0","id":{},"result":{{"{name}":"#, self.id);
-        self.position.is_none().then(|| prefix.into_bytes())
-    }
 }
 
 /// The responses of a batch, which are printed together.
@@ -161,21 +156,6 @@ impl Output {
         }
     }
 
-    /// Ends a response whose prefix is printed. `tail` ends its first member, and `result` has the others.
-    /// After an error, a second `result` of `null` replaces the incomplete one.
-    pub fn push_streamed_response(&mut self, tail: Vec<u8>, result: Result<JsonObject>) {
-        self.first_push_time.get_or_insert_with(Instant::now);
-        self.buffer.extend(tail);
-        match result {
-            Ok(object) => self.push_parts([b",", &object.members, b"}"]),
-            Err(error) => {
-                self.buffer.extend(br#"},"result":null,"error":"#);
-                write_json(&mut self.buffer, error);
-            }
-        }
-        self.buffer.extend(b"}\n");
-    }
-
     pub fn push_notification(&mut self, method: &str, parameters: JsonObject) {
         self.start_object("method", method);
         self.finish_object("params", parameters);
@@ -196,6 +176,9 @@ impl Output {
             let mut output = BufWriter::with_capacity(64 << 10, io::stdout().lock());
             output.write_all(&prefix)?;
             output.write_all(&object.members)?;
+            if let Some((spool, members)) = object.spooled {
+                spool.write_object(&members, &mut output)?;
+            }
             output.flush()?;
         }
         // The buffer ends with a newline, so the line-buffered stdout retains none of it.
@@ -214,7 +197,7 @@ impl Output {
 
     fn finish_object(&mut self, name: &str, object: JsonObject) {
         self.push_parts([b",\"", name.as_bytes(), b"\":{"]);
-        if object.members.len() < MAX_BUFFERED_BYTES {
+        if object.members.len() < MAX_BUFFERED_BYTES && object.spooled.is_none() {
             self.buffer.extend(object.members);
         } else {
             self.segments

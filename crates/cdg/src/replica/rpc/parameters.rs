@@ -13,7 +13,7 @@ use serde_aux::serde_introspection::serde_introspect;
 use serde_json::value::RawValue;
 
 use super::error::{Result, RpcError};
-use super::output::write_json;
+use super::spool::write_json;
 
 /// Named parameters whose values are parsed on demand. A `null` value counts as absent.
 #[derive(Default, Deserialize)]

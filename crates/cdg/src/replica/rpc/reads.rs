@@ -1,16 +1,15 @@
 //! The methods that save nothing.
 
-use anyhow::Context;
 use cdg_client::{Authorship, Document, Replica, Store, Uploaded};
 use cdg_core::{Conflict, ConflictDetail, ConflictSide, Message};
 use cdg_graph::{DeltaId, Frontier};
 use serde::Deserialize;
 
 use super::error::Result;
-use super::output::{JsonObject, Recipient};
+use super::output::JsonObject;
 use super::parameters::{Parameters, PathParameter};
 use super::session::Session;
-use super::streaming::{FinishedObject, TextObject};
+use super::spool::Spool;
 
 /// Returns the refreshed document with the `version` parameter, which defaults to the head.
 pub fn open_version<'a>(
@@ -170,38 +169,25 @@ impl Session {
             .with("version", version))
     }
 
-    pub fn read_files(
-        &mut self,
-        parameters: &Parameters,
-        recipient: Option<Recipient>,
-    ) -> anyhow::Result<()> {
+    pub fn read_files(&mut self, parameters: &Parameters) -> Result<JsonObject> {
         self.known_lengths.has_unmeasured_texts = true;
-        // The next page starts after the last path, so a page stays sorted.
-        let is_unlimited = matches!(parameters.parse(), Ok(NamePage { limit: None, .. }));
-        let prefix = (recipient.as_ref().filter(|_| is_unlimited))
-            .and_then(|recipient| recipient.format_result_prefix("files"));
-        if prefix.is_some() {
-            self.flush()?;
-        }
-        let files = TextObject::new(prefix);
-        let result = self.read_paths(parameters, |document, version| {
+        let ((spool, files), version) = self.read_paths(parameters, |document, version| {
+            let spool = Spool::new(document.get_source().get_directory());
             let entries = document.list_files(version)?;
             let text_entries = entries.iter().filter(|entry| entry.blob.is_none());
             let paths = select_page(text_entries.map(|entry| &*entry.path), parameters)?;
-            document.map_paths(version, &paths, |reader| {
-                (reader.read_text()).map(|text| files.add_member(&reader.get_entry().path, text))
+            let files = document.map_paths(version, &paths, |reader| {
+                let text = reader.read_text()?;
+                Ok(spool.add_member(&reader.get_entry().path, text))
             })?;
-            Ok(((), paths.into_iter().map(String::from).collect()))
-        });
-        let result = result.map(|((), version)| JsonObject::default().with("version", version));
-        match files.finish().context("failed to write to stdout")? {
-            FinishedObject::Whole(files) => {
-                let result = result.map(|object| object.with_json("files", files));
-                self.output.push_response(recipient, result);
-            }
-            FinishedObject::Streamed(tail) => self.output.push_streamed_response(tail, result),
-        }
-        Ok(())
+            Ok((
+                (spool, files),
+                paths.into_iter().map(String::from).collect(),
+            ))
+        })?;
+        Ok(JsonObject::default()
+            .with("version", version)
+            .finish_with_spooled("files", spool, files))
     }
 }
 

@@ -25,8 +25,6 @@ pub enum Handler {
     /// Its response must wait for an fsync.
     Write(fn(&mut WriteCall) -> Result<JsonObject>),
     Session(fn(&mut Session, &Parameters) -> Result<JsonObject>),
-    /// Buffers or prints its own response. An error ends the process.
-    Stream(fn(&mut Session, &Parameters, Option<Recipient>) -> anyhow::Result<()>),
     /// Responds later, from the background thread.
     Sync,
 }
