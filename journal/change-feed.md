@@ -59,6 +59,21 @@ Advancing a cursor only when nothing is pending would be simpler, but one thread
 
 All runs were on a machine with a load of 90 to 150, with the worker's priority raised from 19 to 0, and to -8 for most of the run with 10M threads.
 
+## Independent tests
+
+A model that did not write the feed tested it on real processes.
+
+| Test | Result |
+| --- | --- |
+| `incremental_backups_miss_no_change`: the entries of an incremental backup against those of a first one, after kills, emptied disks, a node replacement, a forced recovery, restores, wrong clocks and a rolling upgrade with a rollback | Equal |
+| Nodes and backups of 0.1, 0.2, 0.3 and 0.3.1, continued in the same backup directory; a rolled-back disk of a sole node | Equal, and restored whole |
+| 12 flipped bits in a directory of 429 MiB | Three runs replaced 4 pages each. One run with `--verify-all` replaced 12. |
+| `killed_index_worker_keeps_no_erased_text` | No erased text was found, and no prompt was missing. |
+| Leaders of 9555b9f6 between two backups | **A message was missing.** That build has version 4 but writes no marks, and no release is like it. A cluster that returned to it after a backup, or that had one during a rolling upgrade from it, needs one run with `--verify-all`. |
+
+The simulator's restores rightly promise no feed keys, because backups omit them and `NodeBuilder` drops them. The random test that replaced the index's listing test
+did not check that an equal or grown thread keeps its records, so `a_catalog_pass_erases_only_what_was_redacted_deleted_or_rolled_back` restores that check.
+
 ## What stands in the way
 
 - **Large threads miss both targets.** Each pass extracts a whole thread on one core. During 90 s of 60,000 deltas/s, a twentieth of the peak, the rebuild beside it fell from

@@ -6,3 +6,4 @@
 - Cause: `is_configured_on_running_member` skips unreachable members, so `revoke_replaced_tokens` revokes the successor.
 - Fix: Each token has a [generation](../admin-tokens.md), and the highest wins. No node revokes a token, or asks another about its configuration.
 - Test: the scenario of the same name
+- Review: a model that did not write it accepted the change of `partition`. The rotation must fail exactly when a member is cut off, and name it; every later check is unchanged.

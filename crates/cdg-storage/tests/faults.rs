@@ -600,3 +600,56 @@ fn shard_sizes_follow_the_stored_values() {
         assert!(expected.contains(&sizes[&shard]), "{shard}: {sizes:?}");
     }
 }
+
+#[test]
+fn an_erasure_in_over_1024_files_survives_a_power_loss_at_any_write() {
+    const ENTRY_COUNT: u64 = 30_000;
+    let config = StorageConfig {
+        max_manifest_file_count: StorageConfig::default().max_manifest_file_count,
+        segment_bytes: 1024,
+        ..StorageConfig::new_tiny()
+    };
+    let open_storage = |disk: &SimulatedDisk| Storage::open(config, Arc::new(disk.clone()), 7);
+    let (disk, random) = (SimulatedDisk::default(), &mut StdRng::seed_from_u64(1));
+    let (mut storage, _) = open_storage(&disk).unwrap();
+    storage.raise_format_version(4);
+    write_entries(&mut storage, ENTRY_COUNT);
+    run_checkpoint(&mut storage);
+    assert!(storage.get_metrics().segment_count > 1024);
+
+    // Each range holds ten entries, and a durable checkpoint holds all their tombstones.
+    let erased_starts = Vec::from_iter((0..ENTRY_COUNT).step_by(500));
+    for &start in &erased_starts {
+        let end = create_key(start + 10);
+        (storage.get_store()).erase_range(0, &create_key(start), Some(&end));
+    }
+    storage.begin_checkpoint(2, vec![Bytes::from_static(b"erased")]);
+    loop {
+        let result = storage.poll_job().unwrap().run();
+        if let Some(StorageEvent::CheckpointPersisted { id: 2 }) =
+            storage.handle_job_result(result).unwrap()
+        {
+            break;
+        }
+    }
+    let mut crash_count = 0;
+    while storage.get_pending_erasure_count() > 0 {
+        disk.fail_after(random.random_range(0..40));
+        storage.handle_tick();
+        drop((storage.run_jobs(), storage));
+        disk.crash(random.random());
+        (storage, crash_count) = (open_storage(&disk).unwrap().0, crash_count + 1);
+        assert!(crash_count < 1000, "the erasure makes no progress");
+    }
+    assert!(crash_count > 10, "only {crash_count} power losses");
+    for index in 0..ENTRY_COUNT {
+        let expected = (index % 500 >= 10).then(|| create_value(index));
+        assert_eq!(
+            storage.get_store().get(0, &create_key(index)).unwrap(),
+            expected
+        );
+    }
+    for start in erased_starts {
+        assert!(!disk.contains_bytes(&create_value(start + 5)), "{start}");
+    }
+}

@@ -268,3 +268,39 @@ fn a_restart_reads_only_the_threads_that_have_changed_unless_the_history_differs
     assert!((1..=6).contains(&count_listed(&mut node)));
     assert!(count_listed(&mut old_node) > 80);
 }
+
+#[test]
+fn a_catalog_pass_erases_only_what_was_redacted_deleted_or_rolled_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let worker = FakeWorker::start(directory.path(), &mut FakeNode::default());
+    let (storage, catch_up) = (&worker.storage, &worker.catch_up);
+    let create_revision = |(end_offset, redaction_offset)| ThreadRevision {
+        end_offset,
+        redaction_offset,
+        is_deleted: false,
+    };
+    let threads: [ThreadName; 5] =
+        ["equal", "grown", "redacted", "shrunk", "unlisted"].map(|name| name.parse().unwrap());
+    let mut content = ThreadContent::default();
+    content.thread.revision = create_revision((100, None));
+    for thread in &threads {
+        storage.replace_thread(thread, &content, || true).unwrap();
+    }
+    let revisions = [(100, None), (200, None), (200, Some(100)), (50, None)];
+    let names = threads.iter().map(ThreadName::to_string);
+    let page = RevisionPage {
+        threads: Vec::from_iter(names.zip(revisions.map(create_revision).map(Some))),
+        ..RevisionPage::default()
+    };
+    assert!(catch_up.poll_request().is_some());
+    catch_up
+        .apply_page(storage, Some(page), worker.now)
+        .unwrap();
+
+    let mut kept = storage.open_revisions().list_threads(0, &[], None).unwrap();
+    let due_time = worker.now + Duration::from_secs(100);
+    let mut due = catch_up.lock_schedule().list_due_threads(due_time, 9);
+    kept.sort();
+    due.sort();
+    assert_eq!((&kept[..], &due[..]), (&threads[..2], &threads[1..4]));
+}
