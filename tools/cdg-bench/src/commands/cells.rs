@@ -555,6 +555,10 @@ impl Subject {
             ("hook uninstall", "", json!({})),
             ("hook claude", "", json!("")),
             ("hook codex", "", json!("")),
+            ("hook copilot", "", json!("")),
+            ("hook gemini", "", json!("")),
+            ("hook opencode", "", json!("")),
+            ("hook generic", "", json!("")),
             ("threads", "", json!({"threads": [{"name": THREAD}]})),
             (
                 "search",
@@ -579,6 +583,19 @@ impl Subject {
                 "init" | "enable" | "disable" => cell.request["directory"] = "repository".into(),
                 "hook claude" | "hook codex" => {
                     let payload = json!({"hook_event_name": "UserPromptSubmit", "session_id": name, "cwd": checkout, "prompt": "Hello"});
+                    cell.request["input"] = payload.to_string().into()
+                }
+                "hook copilot" => {
+                    let payload = json!({"sessionId": name, "cwd": checkout, "prompt": "Hello"});
+                    cell.request["input"] = payload.to_string().into();
+                    cell.request["environment"] = json!({"CDG_HOOK_EVENT": "userPromptSubmitted"})
+                }
+                "hook gemini" => {
+                    let payload = json!({"hook_event_name": "BeforeAgent", "session_id": name, "cwd": checkout, "prompt": "Hello"});
+                    cell.request["input"] = payload.to_string().into()
+                }
+                "hook opencode" | "hook generic" => {
+                    let payload = json!({"version": 1, "agent": "opencode", "session": name, "event": "prompt", "cwd": checkout, "text": "Hello"});
                     cell.request["input"] = payload.to_string().into()
                 }
                 _ => {}

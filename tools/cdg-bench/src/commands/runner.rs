@@ -247,6 +247,9 @@ impl Runner {
             .arg(scratch.join("sample"))
             .arg(&self.program);
         command.args(request["arguments"].as_str().unwrap_or_default().split(' '));
+        for (name, value) in request["environment"].as_object().into_iter().flatten() {
+            command.env(name, value.as_str().unwrap_or_default());
+        }
         let output = command
             .current_dir(directory)
             .stdin(File::open(scratch.join("input"))?)
