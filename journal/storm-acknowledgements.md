@@ -54,6 +54,7 @@ On real machines, each figure is one run:
 | Before | 2.7 s, 3.4 s | |
 | Uploads first, shared buffers | 1.5 to 2.2 s in four runs | 65 to 80 ms |
 | And validation by followers, on machines that lost up to a third of their time to the hypervisor | 1.8 s, 2.5 s, 4.0 s | 80 to 140 ms |
+| And the chain and prepared buffers | 1.31 s, 1.32 s, 2.2 s, 2.8 s | |
 
 In a storm without downloads on one loaded machine, the host's node thread had 4,700 page faults instead of 25,000 to 30,000. Followers validated 269
 of 300 uploads, and the host used 2.3 CPU seconds instead of 3.5.
@@ -65,6 +66,10 @@ of 300 uploads, and the host used 2.3 CPU seconds instead of 3.5.
 - **Uploads striped over the nodes.** Each node receives all 186 MB either way, so the computed limit is 0.65 s against the chain's 0.72 s. It was not built.
 
 ## Open
+
+In each of those last four runs, the chain carried only 26 to 39 MB of the 186 MB, and the host then sent both copies. One node lost
+20 to 50% of its time to the hypervisor, which may be the cause: in the three runs examined it was the middle or the tail, and the tail fell behind at once.
+On loopback and in the simulator, the chain carries everything. The host now logs why it aborts a chain. Its gain on real machines is unproven.
 
 The target of 50 ms for other threads is missed on real machines. Their entries share the peer connections with the backlog, where the round trip is
 20 to 26 ms during a storm.

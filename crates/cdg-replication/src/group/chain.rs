@@ -98,10 +98,11 @@ impl Group {
             tail_index: self.get_matched_index(chain.tail),
         };
         let [older, newer] = chain.samples;
-        if self.raft.raft_log.committed < older.last_index
-            || (sample.tail_index == older.tail_index && sample.tail_index < older.last_index)
-        {
-            return self.abort_chain(context);
+        if self.raft.raft_log.committed < older.last_index {
+            return self.abort_chain(context, "the commit index lags by two ticks");
+        }
+        if sample.tail_index == older.tail_index && sample.tail_index < older.last_index {
+            return self.abort_chain(context, "the tail has acknowledged nothing for two ticks");
         }
         let slot = &mut self.leadership.as_mut().expect("it has a chain").chain;
         match slot {
@@ -120,17 +121,30 @@ impl Group {
             .and_then(|leadership| leadership.chain.as_ref());
         let is_failed = |node| self.get_replicating_progress(context, node).is_none();
         if chain.is_some_and(|chain| is_failed(chain.middle) || is_failed(chain.tail)) {
-            self.abort_chain(context);
+            self.abort_chain(context, "a follower has rejected an append or cannot lead");
         }
     }
 
     /// Sends the tail what it has not acknowledged again, directly.
-    fn abort_chain(&mut self, context: &Context) {
+    fn abort_chain(&mut self, context: &Context, reason: &str) {
         if let Some(leadership) = &mut self.leadership
             && let Some(chain) = leadership.chain.take()
         {
             leadership.next_chain_tick = context.tick + RETRY_DELAY_TICKS;
-            if let Some(progress) = self.raft.mut_prs().get_mut(chain.tail)
+            let Chain { middle, tail, .. } = chain;
+            let tail_progress = self.raft.prs().get(tail);
+            tracing::info!(
+                group = self.id,
+                middle,
+                tail,
+                reason,
+                tail_state = ?tail_progress.map(|progress| progress.state),
+                tail_index = tail_progress.map(|progress| progress.matched),
+                tail_next_index = tail_progress.map(|progress| progress.next_idx),
+                last_index = self.raft.raft_log.last_index(),
+                "chain replication aborted"
+            );
+            if let Some(progress) = self.raft.mut_prs().get_mut(tail)
                 && progress.state == ProgressState::Replicate
             {
                 progress.become_probe();
