@@ -20,9 +20,21 @@ and each row is one run, so only large differences count.
 | 35,000 uploads/s | Paced | 8.3 | 25; 19 to 28 in each second | 196 |
 | | Not paced, three workers, raised priority | 2.8 | 29; 5 to 10 in each second but one | 211 |
 
+A later comparison on a quiet machine has three runs of each build. The builds also differ in other changes, such as those of the log.
+
+| Load | Socket workers | p50, ms | p99, ms | Node CPU for each upload, µs |
+| --- | --- | --- | --- | --- |
+| 1.25 million deltas/s | Paced | 8.6 to 9.1 | 26 to 36 | 93 to 95 |
+| | Not paced | 6.4 to 6.5 | 17 to 21 | 111 to 113 |
+| 35,000 uploads/s | Paced | 4.5 to 4.7 | 9.3 to 10.2 | 156 to 163 |
+| | Not paced | 2.7 to 2.8 | 6.4 to 6.5 | 217 to 224 |
+
+At the higher load, the p99 of a typical second is 17 to 20 ms in both builds. Only the earlier build has one second of 71 to 97 ms in each run.
+
 ## Decision
 
-The socket workers are no longer paced: the median falls by half or more, for 2 to 15% more CPU time. The node thread still starts a turn at most
+The socket workers are no longer paced: the median falls by 25 to 40%, for 20 to 36% more CPU time.
+The node thread still starts a turn at most
 every 200 µs. Huge pages, priorities and fewer workers were not kept, because these runs cannot separate their effect from the noise.
 
 ## Where the CPU time goes

@@ -56,6 +56,8 @@ On real machines, each figure is one run:
 | And validation by followers, on machines that lost up to a third of their time to the hypervisor | 1.8 s, 2.5 s, 4.0 s | 80 to 140 ms |
 | And the chain and prepared buffers | 1.31 s, 1.32 s, 2.2 s, 2.8 s | |
 
+With 300 typing replicas and the nodes on one quiet 32-core machine, the p99 is 1.12 s, 0.21 s and 0.21 s in three runs. It was 6.3 to 10.5 s.
+
 In a storm without downloads on one loaded machine, the host's node thread had 4,700 page faults instead of 25,000 to 30,000. Followers validated 269
 of 300 uploads, and the host used 2.3 CPU seconds instead of 3.5.
 
