@@ -33,3 +33,13 @@ Two replicas of 1M deltas each, one run on a loaded machine, 9555b9f6 against a0
 The latter includes the 48-bit ID tables, so the unchanged chunks cost about 1%.
 
 The replacement is two edits of one commit. Release 0.3.1 indexes the chunks again only after an edit that changes their number, and two chunks can become two others.
+
+## Faults
+
+A model that did not write the encoding added it to the store's simulation (`simulation/backlogs.rs`), and found three bugs, none of them in a release:
+
+| Bug | Cause | Invariant |
+| --- | --- | --- |
+| Redacted text became readable again, for good | A seal dropped the replacement of a group of chunks when one of them had changed, and still marked every redaction as applied. Before, only pending chunks changed, and those are never in a group | A seal that cannot replace a whole group commits nothing |
+| A finished erasure left redacted text in a data file, until the next seal | The encoding left the file unused after the erasure had removed the unused files, and before it listed the gaps of the others | An erasure zeroes or removes each file that was in use at its start |
+| The encoding failed as `corrupt` once a minute | It divided a partly acknowledged run that is indivisible | Such a run stays whole |

@@ -25,7 +25,7 @@ differ by a quarter between runs; resident memory repeats within 5%. The shares 
 | A download's files parts bypass the page cache, and reach their replay in memory | 33 MB of new pages, about 170 ms on the storm's machines, and three reads of each | Not measured there alone. Here, checking transcripts fell from 27 to 13 ms |
 | Idle time during a download moves the tree, and with a head view queues the history's small files | 13 and 73 ms after the last files part | Not measured alone. A test shows that the read needs no chunk |
 
-`read_files` prints its result from a spool file, 118 MB in the storm. Commit 0535be6b printed it during the read instead, and SPOOL_COMMIT removed that after a model's review.
+`read_files` prints its result from a spool file, 118 MB in the storm. Commit 0535be6b printed it during the read instead, and 6da91c7e removed that after a model's review.
 JSON-RPC cannot retract a result, so each way to stream breaks a client that follows the released docs when a late chunk is damaged:
 
 | After a late error | Outcome |

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use cdg_delta::limits::TARGET_CHUNK_BYTES;
 use cdg_delta::{Chunk, DecodeError, Run};
 use cdg_graph::ActorId;
-use cdg_wire::slicing::partition_runs;
+use cdg_wire::slicing::{is_indivisible, partition_runs};
 
 use super::Store;
 use super::chunks::{ChunkEntry, report_corrupt_chunk};
@@ -20,9 +20,7 @@ use super::state::{Edit, State};
 use super::sync_progress::PARTIAL_UPLOAD_FILE;
 
 /// The store's acknowledged and unacknowledged delta counts at the last encoding, in 8 bytes each.
-const ENCODED_COUNTS_KEY: &str = "sync/encoded_backlog";
-/// The upload encodes fewer deltas in a few milliseconds.
-const MIN_NEW_DELTA_COUNT: u64 = 2048;
+pub(super) const ENCODED_COUNTS_KEY: &str = "sync/encoded_backlog";
 /// A backlog is encoded again when it has grown by this fraction, so the total work stays linear.
 const GROWTH_DIVISOR: u64 = 4;
 /// A larger backlog consists of full chunks, which its upload sends unchanged.
@@ -39,7 +37,7 @@ impl State {
     }
 
     /// Returns the indexes of the last chunks that have unacknowledged deltas, if encoding them is due.
-    fn find_due_backlog(&self) -> Option<Range<usize>> {
+    fn find_due_backlog(&self, min_new_count: u64) -> Option<Range<usize>> {
         let [acknowledged_count, delta_count] = self.get_backlog_counts();
         let counts = self.metadata.get(ENCODED_COUNTS_KEY);
         let encoded_count = match counts.map(|bytes| bytes.as_chunks().0) {
@@ -50,7 +48,7 @@ impl State {
         };
         // A store that has never synced may never upload.
         if acknowledged_count == 0
-            || delta_count < encoded_count + MIN_NEW_DELTA_COUNT.max(encoded_count / GROWTH_DIVISOR)
+            || delta_count < encoded_count + min_new_count.max(encoded_count / GROWTH_DIVISOR)
         {
             return None;
         }
@@ -67,7 +65,8 @@ impl State {
     }
 }
 
-/// Returns chunks with the deltas of `chunks`, divided before the first unacknowledged one.
+/// Returns chunks with the deltas of `chunks`, divided before the first unacknowledged one, or before its run
+/// if that is indivisible.
 fn encode_chunks(
     chunks: &[Chunk],
     get_acknowledged_length: impl Fn(ActorId) -> u32,
@@ -80,8 +79,11 @@ fn encode_chunks(
         |run: &&Run| run.header.get_end_sequence() <= get_acknowledged_length(run.header.id.actor);
     let count = runs.iter().take_while(is_acknowledged).count();
     let later_runs = runs.split_off(runs.len().min(count + 1));
-    let (prefix, mut unacknowledged) =
-        partition_runs(runs.split_off(count), &get_acknowledged_length)?;
+    let boundary_run = runs.split_off(count);
+    let (prefix, mut unacknowledged) = match boundary_run.iter().any(is_indivisible) {
+        true => (Vec::new(), boundary_run),
+        false => partition_runs(boundary_run, &get_acknowledged_length)?,
+    };
     let acknowledged = [runs, prefix].concat();
     unacknowledged.extend(later_runs);
     let mut entries = Vec::new();
@@ -97,7 +99,8 @@ fn encode_chunks(
 impl Store {
     /// Returns whether [`Self::encode_backlog`] has work.
     pub fn is_backlog_encoding_due(&self) -> Result<bool> {
-        Ok(self.lock_state()?.find_due_backlog().is_some()
+        let min_new_count = self.shared.tuning.min_backlog_delta_count;
+        Ok(self.lock_state()?.find_due_backlog(min_new_count).is_some()
             && !self.is_read_only()
             && !self.has_partial_upload())
     }
@@ -119,10 +122,11 @@ impl Store {
     }
 
     /// Returns false if another commit has changed the backlog first.
-    fn replace_backlog(&self) -> Result<bool> {
+    pub(super) fn replace_backlog(&self) -> Result<bool> {
         let (files, log) = (&self.shared.files, &self.shared.log);
         let state = self.lock_state()?;
-        let Some(indexes) = state.find_due_backlog() else {
+        let Some(indexes) = state.find_due_backlog(self.shared.tuning.min_backlog_delta_count)
+        else {
             return Ok(false);
         };
         let (old_entries, counts) = (

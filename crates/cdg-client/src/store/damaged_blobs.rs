@@ -74,7 +74,7 @@ impl Store {
             if self.try_seal_log(&damage)? {
                 tracing::warn!("removed damaged blobs; the next sync downloads them");
                 self.announce_lost_blobs()?;
-                return self.remove_unused_files().map(|()| true);
+                return self.remove_unused_files().map(|_| true);
             }
         }
     }

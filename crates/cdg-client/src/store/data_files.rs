@@ -277,7 +277,7 @@ impl DataFiles {
         (result.add_context("replace", path)?).ok_or(StoreError::ConcurrentRedaction)
     }
 
-    fn sync_directory(&self) -> Result<()> {
+    pub fn sync_directory(&self) -> Result<()> {
         let result = ignore_not_found(self.disk.sync_directory(&self.directory));
         result.map(drop).add_context("sync", &self.directory)
     }

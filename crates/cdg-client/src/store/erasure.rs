@@ -62,9 +62,10 @@ impl Store {
 
     fn erase_unused_bytes(&self) -> Result<()> {
         let (log, files) = (&self.shared.log, &self.shared.files);
-        self.remove_unused_files()?;
-        log.retry_read(|| {
+        let kept_ids = self.remove_unused_files()?;
+        let used_ids = log.retry_read(|| {
             let state = self.lock_state()?;
+            let used_ids = state.list_data_files();
             let mut extents: Vec<_> = state.list_direct_extents().collect();
             let tables = state.items.tables.clone();
             let redaction_count = state.redactions.get_count();
@@ -76,8 +77,14 @@ impl Store {
             let count_redactions = || Ok(log.lock_state()?.redactions.get_count());
             files.erase_gaps(extents, || {
                 files.create_writer(redaction_count, count_redactions)
-            })
+            })?;
+            Ok(used_ids)
         })?;
+        // Each file is either zeroed or removed, also one that another commit has left unused in between.
+        if !kept_ids.is_subset(&used_ids) {
+            self.remove_unused_files()?;
+            files.sync_directory()?;
+        }
         let directory = self.get_directory();
         (self.shared.disk.sync_directory(directory)).add_context("sync", directory)
     }

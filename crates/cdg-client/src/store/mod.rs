@@ -125,11 +125,14 @@ struct Tuning {
     seal_interval_bytes: u64,
     /// A batch with this many payload bytes gets a data file, at the cost of two more fsyncs.
     min_data_file_bytes: usize,
+    /// The least growth for which a backlog is encoded. The upload encodes fewer deltas in a few milliseconds.
+    min_backlog_delta_count: u64,
 }
 
 const TUNING: Tuning = Tuning {
     seal_interval_bytes: 256 << 10,
     min_data_file_bytes: 64 << 10,
+    min_backlog_delta_count: 2048,
 };
 
 impl Store {

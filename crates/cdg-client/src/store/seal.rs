@@ -40,11 +40,11 @@ impl Store {
     /// unused. Commits call it by themselves.
     pub fn seal(&self) -> Result<()> {
         self.try_seal_log(&Damage::default())?;
-        self.remove_unused_files()
+        self.remove_unused_files().map(drop)
     }
 
     /// Omits the items of `damage` that are still damaged. Returns false if another process fenced the
-    /// generation or stored a redaction first.
+    /// generation, stored a redaction or replaced chunks first.
     pub(super) fn try_seal_log(&self, damage: &Damage) -> Result<bool> {
         let log = &self.shared.log;
         let is_sealed = log.retry_read(|| {
@@ -88,10 +88,14 @@ impl Store {
             {
                 return Ok(None);
             }
-            // A chunk that got its transcript in the meantime was redacted then.
+            // A chunk that got its transcript or was encoded again in the meantime was redacted then.
             let is_unchanged = |(indexes, _): &&(Range<usize>, _)| {
                 state.chunks.get(indexes.clone()) == input.chunks.get(indexes.clone())
             };
+            // The other chunks of its group were not, and `MarkRewritten` must hold for all of them.
+            if (replacements.iter()).any(|group| group.0.len() > 1 && !is_unchanged(&group)) {
+                return Ok(None);
+            }
             let replacements = replacements.iter().filter(is_unchanged).cloned();
             let mut edits = vec![Edit::ReplaceChunks(replacements.collect())];
             edits.extend(item_edit.clone());
@@ -185,8 +189,8 @@ impl Store {
         }))
     }
 
-    /// Removes the data files that no commit refers to.
-    pub(super) fn remove_unused_files(&self) -> Result<()> {
+    /// Removes the data files that no commit refers to. Returns those that were in use at its start.
+    pub(super) fn remove_unused_files(&self) -> Result<BTreeSet<DataFileId>> {
         let files = &self.shared.files;
         let mut ids = files.list_files()?;
         let used_ids = self.lock_state()?.list_data_files();
@@ -200,7 +204,8 @@ impl Store {
             self.flush().map(|()| result)
         };
         (ids.chunks(MAX_LOCKED_FILE_COUNT))
-            .try_for_each(|ids| files.remove_garbage(ids, read_durable_state))
+            .try_for_each(|ids| files.remove_garbage(ids, read_durable_state))?;
+        Ok(used_ids)
     }
 }
 
@@ -212,7 +217,7 @@ impl State {
             .filter_map(Payload::get_extent)
     }
 
-    fn list_data_files(&self) -> BTreeSet<DataFileId> {
+    pub fn list_data_files(&self) -> BTreeSet<DataFileId> {
         let table_files = self.items.tables.iter().flat_map(|table| &table.files);
         let files = self.list_direct_extents().map(|extent| extent.file);
         files.chain(table_files.copied()).collect()

@@ -3,6 +3,8 @@
 use std::time::{Duration, Instant};
 
 use cdg_client::{Maintenance, Replica};
+use cdg_delta::limits::MAX_JOINED_RUN_BYTES;
+use cdg_delta::{FileId, SpliceWriter};
 
 use super::*;
 
@@ -52,6 +54,26 @@ fn the_encoded_backlog_has_exactly_the_unacknowledged_deltas() {
             assert!(unsent.concat() == runs[ACKNOWLEDGED_COUNT as usize..]);
             assert!(read_all_runs(&store).unwrap() == runs);
         }
+    }
+}
+
+#[test]
+fn a_partly_acknowledged_run_is_divided_unless_it_is_indivisible() {
+    let indivisible_count = MAX_JOINED_RUN_BYTES as u32 + 1;
+    for (count, expected_start) in [(3000, ACKNOWLEDGED_COUNT), (indivisible_count, 1)] {
+        let (_directory, store) = create_store();
+        let mut writer = SpliceWriter::default();
+        (0..count).for_each(|offset| writer.push(8 * offset, 0, "abcdefgh"));
+        let (message, mut run) = (create_message(1, 0, "type"), create_message(1, 1, ""));
+        let file = FileId::Created(message.header.id);
+        (run.header.cause, run.body) = (message.header.id, writer.finish());
+        run.header.operation = Operation::Splices { file, count };
+        store.commit(create_batch(&[message, run.clone()])).unwrap();
+        acknowledge_prefix(&store);
+        store.encode_backlog().unwrap();
+        assert!(!store.is_backlog_encoding_due().unwrap());
+        assert!(read_unsent_runs(&store) == [[run.slice(expected_start..count + 1)]]);
+        store.check_integrity().unwrap();
     }
 }
 

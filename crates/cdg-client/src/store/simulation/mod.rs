@@ -1,5 +1,6 @@
 //! Several processes use one store on a simulated machine, with a fault at any step.
 
+mod backlogs;
 mod file_system;
 mod machine;
 
@@ -25,6 +26,7 @@ const COUNTER_KEY: &str = "counter";
 const TUNING: Tuning = Tuning {
     seal_interval_bytes: 1200,
     min_data_file_bytes: 300,
+    min_backlog_delta_count: 1,
 };
 const FAULTS: [Fault; 6] = [
     Fault::Kill,
@@ -187,8 +189,17 @@ fn check_store(machine: &Arc<Machine>, directory: &Path, mut writes: Vec<Write>)
     Ok(())
 }
 
-/// Returns the number of steps before the check, or `None` after a violation.
 fn simulate(seed: u64, faults: &[(usize, Fault)], bug: Option<PlantedBug>) -> Option<usize> {
+    simulate_workload(seed, faults, bug, run_process)
+}
+
+/// Returns the number of steps before the check, or `None` after a violation.
+fn simulate_workload(
+    seed: u64,
+    faults: &[(usize, Fault)],
+    bug: Option<PlantedBug>,
+    run_process: impl Fn(&Arc<Machine>, usize, &Path, &Mutex<Vec<Write>>) + Copy + Send,
+) -> Option<usize> {
     let machine = &Machine::new(seed, PROCESS_COUNT, faults, bug);
     let snapshot_root = tempfile::tempdir().unwrap();
     let (directory, history) = (snapshot_root.path(), &Mutex::default());
@@ -207,6 +218,10 @@ fn simulate(seed: u64, faults: &[(usize, Fault)], bug: Option<PlantedBug>) -> Op
     let check =
         AssertUnwindSafe(|| check_store(machine, directory, history.lock().clone()).unwrap());
     (!results.contains(&false) && catch_unwind(check).is_ok()).then_some(step_count)
+}
+
+fn get_seed_count() -> u64 {
+    std::env::var("CDG_STORE_SEEDS").map_or(5000, |count| count.parse().unwrap())
 }
 
 /// Returns several faults, some of them a few steps apart.
@@ -232,9 +247,10 @@ fn one_fault_at_any_step_loses_no_save() {
 
 #[test]
 fn random_faults_lose_no_save() {
-    let seed_count = std::env::var("CDG_STORE_SEEDS").map_or(5000, |count| count.parse().unwrap());
     let has_violation = |&seed: &u64| simulate(seed, &draw_faults(seed), None).is_none();
-    let failed_seed = (0..seed_count).into_par_iter().find_any(has_violation);
+    let failed_seed = (0..get_seed_count())
+        .into_par_iter()
+        .find_any(has_violation);
     assert_eq!(failed_seed.map(|seed| (seed, draw_faults(seed))), None);
 }
 
