@@ -168,6 +168,14 @@ fn simulate_seed(seed: u64) -> Result<SeedReport, Violation> {
             "cursor_mismatches",
             sum_metric(|node| node.host.cursor_mismatch_count),
         ),
+        (
+            "chained_bytes",
+            sum_metric(|node| node.replication.chained_bytes),
+        ),
+        (
+            "remote_validations",
+            sum_metric(|node| node.host.remote_validation_count),
+        ),
         ("refusals", sum_metric(|node| node.host.refusal_count)),
     ];
     Ok(SeedReport {
