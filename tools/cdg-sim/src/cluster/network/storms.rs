@@ -2,6 +2,7 @@
 //! and clients take no CPU time, so the results show admission and scheduling alone.
 
 mod caches;
+mod invalid_uploads;
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
