@@ -8,6 +8,8 @@ mod request;
 mod syncing;
 mod text_parts;
 
+use std::collections::HashSet;
+
 use anyhow::{Context, Result, ensure};
 use cdg_client::{Replica, Store, get_default_author};
 use cdg_core::Occurrences;
@@ -19,7 +21,7 @@ pub use self::file_range::FileRange;
 use self::redactor::Redactor;
 pub use self::report::{MatchedThread, Report};
 pub use self::request::{Request, Target};
-use self::syncing::StoredThread;
+use self::syncing::{DownloadStatus, StoredThread};
 use self::text_parts::split_text;
 use crate::NoticeHandler;
 
@@ -77,29 +79,66 @@ impl Redactor<'_> {
         if project_text.is_some() {
             self.announce_threads(name.get_project(), &threads);
         }
-        let threads = self.redact_stored_threads(threads)?;
-        if let Some(layout) = layout.filter(|_| !self.request.is_dry_run)
-            && let Err(error) = self.update_worktrees(&layout)
-        {
-            (self.report.failures).push(format!("the files were not updated: {error:#}"));
-        }
+        let mut threads = self.redact_stored_threads(threads)?;
+        let layout = layout.filter(|_| !self.request.is_dry_run);
+        self.update_files(layout.as_ref());
+        let mut has_fingerprint = false;
         if let Some(text) = project_text {
             for part in split_text(&text) {
-                self.redact_remote_threads(part, name.get_project(), &threads);
+                has_fingerprint |= self.redact_remote_threads(part, name.get_project(), &threads);
             }
-            self.report.failures.dedup();
         } else if let Some(thread) = threads.first() {
-            self.add_thread_fingerprint(thread)?;
+            has_fingerprint = self.add_thread_fingerprint(thread)?;
         }
+        if has_fingerprint && !self.request.is_dry_run && self.request.get_text().is_some() {
+            let mut has_late_match = false;
+            for thread in &mut threads {
+                let is_current = thread.store.get_thread() == name.as_str();
+                let result = self.redact_late_uploads(thread, is_current);
+                has_late_match |=
+                    self.report_error(thread.store.get_thread(), result) == Some(true);
+            }
+            self.update_files(layout.as_ref().filter(|_| has_late_match));
+        }
+        let mut known_failures = HashSet::new();
+        (self.report.failures).retain(|failure| known_failures.insert(failure.clone()));
         Ok(())
+    }
+
+    /// Redacts what `thread` has gained between its search and the fingerprint, so that each upload is
+    /// either searched here or checked by the host. Returns whether that had a match.
+    fn redact_late_uploads(&mut self, thread: &mut StoredThread, is_current: bool) -> Result<bool> {
+        let (Some(server), DownloadStatus::Complete) = (&self.request.server, &thread.download)
+        else {
+            return Ok(false);
+        };
+        (self.download_store(&thread.store, server))
+            .context("the uploads during this command were not searched")?;
+        if thread.store.get_delta_count()? == thread.searched_delta_count {
+            return Ok(false);
+        }
+        let found = self.locate_target(thread)?;
+        if found.redaction.is_empty() {
+            return Ok(false);
+        }
+        self.erase_occurrences(thread, is_current, found)?;
+        self.sync_thread(thread);
+        self.report_sync_failure(thread);
+        Ok(true)
+    }
+
+    fn update_files(&mut self, layout: Option<&Layout>) {
+        if let Some(Err(error)) = layout.map(|layout| self.update_worktrees(layout)) {
+            (self.report.failures).push(format!("the files were not updated: {error:#}"));
+        }
     }
 
     /// Searches all `threads`, which share blobs, then erases in all, and only then uploads. The
     /// first is the current thread. Returns those in which no step has failed.
     fn redact_stored_threads(&mut self, threads: Vec<StoredThread>) -> Result<Vec<StoredThread>> {
         let mut matches = Vec::new();
-        for (index, thread) in threads.into_iter().enumerate() {
-            let found = match self.locate_target(&thread.store) {
+        for (index, mut thread) in threads.into_iter().enumerate() {
+            let found = match self.locate_target(&mut thread) {
                 Err(error) if self.request.get_text().is_none() => return Err(error),
                 result => self.report_error(thread.store.get_thread(), result),
             };
@@ -136,7 +175,7 @@ impl Redactor<'_> {
     fn upload_redactions(&mut self, thread: &mut StoredThread, is_current: bool) -> Result<()> {
         if !self.request.is_dry_run && self.sync_thread(thread) && self.request.get_text().is_some()
         {
-            let found = self.locate_target(&thread.store)?;
+            let found = self.locate_target(thread)?;
             self.erase_occurrences(thread, is_current, found)?;
             self.sync_thread(thread);
         }
@@ -223,6 +262,9 @@ impl Redactor<'_> {
             let mut replica = Replica::from_store(store.clone(), &get_default_author())?;
             let version =
                 replica.write(|transaction| transaction.redact(found.redaction.clone()))?;
+            // The replica has a new actor.
+            thread.searched_delta_count +=
+                (version.iter().map(|id| u64::from(id.sequence) + 1)).sum::<u64>();
             if is_current {
                 self.report.version = Some(version);
             }
@@ -235,8 +277,9 @@ impl Redactor<'_> {
         Ok(())
     }
 
-    fn locate_target(&mut self, store: &Store) -> Result<Occurrences> {
-        let mut replica = Replica::from_store(store.clone(), &get_default_author())?;
+    fn locate_target(&mut self, thread: &mut StoredThread) -> Result<Occurrences> {
+        thread.searched_delta_count = thread.store.get_delta_count()?;
+        let mut replica = Replica::from_store(thread.store.clone(), &get_default_author())?;
         let mut found = Occurrences::default();
         match &self.request.target {
             Target::Text(text) => found = replica.get_document().search_text(text)?,

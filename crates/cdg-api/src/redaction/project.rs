@@ -106,13 +106,14 @@ impl Redactor<'_> {
         Ok(())
     }
 
-    /// Has the nodes redact `text` in the threads of which this disk has no complete copy.
+    /// Has the nodes redact `text` in the threads of which this disk has no complete copy. Returns whether
+    /// the fingerprint was set without an error.
     pub(super) fn redact_remote_threads(
         &mut self,
         text: &str,
         project: &str,
         stored_threads: &[StoredThread],
-    ) {
+    ) -> bool {
         let searched_threads = Vec::from_iter(
             (stored_threads.iter())
                 .filter(|thread| matches!(thread.download, DownloadStatus::Complete))
@@ -143,7 +144,9 @@ impl Redactor<'_> {
                 receive_report,
             )?)
         });
-        if let Err(error) = fingerprint_result.unwrap_or_else(set_fingerprint) {
+        let fingerprint_result = fingerprint_result.unwrap_or_else(set_fingerprint);
+        let has_fingerprint = fingerprint_result.is_ok();
+        if let Err(error) = fingerprint_result {
             (report.failures).push(describe_fingerprint_error(error));
         }
         self.report = report;
@@ -159,6 +162,7 @@ impl Redactor<'_> {
                 "the blobs that no thread names may hold the text: {error:#}"
             ));
         }
+        has_fingerprint
     }
 
     /// Erases `text` in the blobs of deleted threads and of interrupted uploads. `covered_blobs` are
@@ -228,8 +232,8 @@ impl Redactor<'_> {
     }
 
     /// Extends `--thread-only` or `--message` to the later uploads of `thread`. A failed sync is already
-    /// reported.
-    pub(super) fn add_thread_fingerprint(&mut self, thread: &StoredThread) -> Result<()> {
+    /// reported. Returns whether the fingerprint was set.
+    pub(super) fn add_thread_fingerprint(&mut self, thread: &StoredThread) -> Result<bool> {
         let text = match self.request.target {
             Target::Message(message) => {
                 let mut replica = Replica::from_store(thread.store.clone(), "")?;
@@ -244,9 +248,11 @@ impl Redactor<'_> {
             let name: ThreadName = thread.store.get_thread().parse()?;
             let result = (split_text(text).into_iter())
                 .try_for_each(|part| self.add_fingerprint(name.get_project(), Some(&name), part));
+            let has_fingerprint = result.is_ok();
             (self.report.failures).extend(result.err().map(describe_fingerprint_error));
+            return Ok(has_fingerprint);
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Stops the cluster from erasing `text` in the later uploads of any thread of `project`.

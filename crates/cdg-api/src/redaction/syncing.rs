@@ -30,6 +30,8 @@ pub(super) struct StoredThread {
     local_thread: Option<LocalThread>,
     pub download: DownloadStatus,
     pub has_blob_redaction: bool,
+    /// The store's delta count at the start of its last search, plus the redactions written for that.
+    pub searched_delta_count: u64,
     /// Whether the last sync has not confirmed the erasure of blobs in every shard.
     is_erasure_pending: bool,
 }
@@ -46,6 +48,7 @@ impl StoredThread {
             local_thread,
             download: DownloadStatus::Unneeded,
             has_blob_redaction: false,
+            searched_delta_count: 0,
             is_erasure_pending: false,
         }
     }
@@ -59,7 +62,11 @@ impl StoredThread {
 }
 
 impl Redactor<'_> {
-    fn download_store(&self, store: &Store, server: &ServerConfig) -> cdg_worktree::Result<()> {
+    pub(super) fn download_store(
+        &self,
+        store: &Store,
+        server: &ServerConfig,
+    ) -> cdg_worktree::Result<()> {
         let name = (store.get_thread().parse())
             .map_err(|error| SyncError::Invalid(Cause::Reported(format!("{error}"))))?;
         SyncDriver::start(server.clone(), name, DownloadOnlyStore(store.clone()))?
