@@ -231,18 +231,49 @@ impl<'a> Provider<'a> {
                 .map_err(|error| {
                     SignOnError::Unavailable(format_error("cannot read the user's claims", &error))
                 })?;
-                Ok(convert_claims(&user_info)
-                    .into_iter()
-                    .chain(claims)
-                    .collect())
+                Ok(merge_claims(claims, convert_claims(&user_info)))
             }
             _ => Ok(claims),
         }
     }
 }
 
+/// The ID token's claims take precedence, but neither source can override the other's mark of an
+/// unverified address.
+fn merge_claims(mut id_claims: Claims, user_info: Claims) -> Claims {
+    for (name, value) in user_info {
+        if !id_claims.contains_key(&name) || name == "email_verified" && value == false {
+            id_claims.insert(name, value);
+        }
+    }
+    id_claims
+}
+
 fn convert_claims(claims: &impl Serialize) -> Claims {
     serde_json::to_value(claims)
         .and_then(serde_json::from_value)
         .expect("claims are a JSON object")
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn an_address_is_unverified_if_either_source_marks_it() {
+        for is_verified in [true, false] {
+            let id_claims = json!({ "name": "first", "email_verified": is_verified });
+            let user_info =
+                json!({ "name": "second", "email": "a@b", "email_verified": !is_verified });
+            assert_eq!(
+                json!(merge_claims(
+                    convert_claims(&id_claims),
+                    convert_claims(&user_info)
+                )),
+                json!({ "name": "first", "email": "a@b", "email_verified": false })
+            );
+        }
+    }
 }

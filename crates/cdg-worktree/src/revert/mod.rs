@@ -3,6 +3,7 @@
 //! Each edit is inverted, latest first, and merged with the current files. Doubt is a conflict, and a
 //! revert with a conflict writes nothing.
 
+mod authorship;
 mod text;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use cdg_delta::{Certainty, FileId};
 use cdg_graph::{DeltaId, Frontier};
 use serde::Serialize;
 
+use self::authorship::list_foreign_lines;
 use self::text::revert_text;
 use crate::disk::content::FileContent;
 use crate::disk::{is_within_path, list_ancestors};
@@ -24,11 +26,16 @@ use crate::git_records::IMPORT_AUTHOR;
 use crate::record::{Cause, list_suffixed_paths, read_content, write_updates};
 use crate::worktree::Worktree;
 
+/// The text of a revert's message starts with this, and then the ID of the reverted message.
+const REVERT_TEXT_PREFIX: &str = "Reverted message ";
+
 /// A path and the content there.
 pub type FileState = (String, FileContent);
 
 /// The change of one file, before and after an edit.
 pub struct FileEdit {
+    message: DeltaId,
+    last_delta: DeltaId,
     file: FileId,
     before: Option<FileState>,
     after: Option<FileState>,
@@ -75,6 +82,8 @@ pub fn read_message_edits(
                 read_state(document, &edit.to, new.as_ref())?,
             );
             edits.extend((before != after).then_some(FileEdit {
+                message: edit.message,
+                last_delta: edit.to[0],
                 file,
                 before,
                 after,
@@ -294,17 +303,33 @@ impl Worktree {
                 .or(update.new.as_ref())
                 .map(|(path, _)| path.clone())
         });
+        for update in &plan.updates {
+            let Some((path, _)) = &update.old else {
+                continue;
+            };
+            for line in list_foreign_lines(document, &plan.head, update, edits)? {
+                let reason = "another call has written this text";
+                RevertPlan::add_note(&mut plan.conflicts, path, Some(line), reason);
+            }
+        }
         plan.check_paths(&entries);
         Ok(plan)
     }
 
-    /// Saves the changes of `plan`, which must have no conflict, under a system message with `text`.
-    pub fn apply_revert(&mut self, plan: &RevertPlan, text: &str) -> Result<DeltaId> {
+    /// Saves the changes of `plan`, which must have no conflict, under a system message that names
+    /// the `reverted` message and its `thread`.
+    pub fn apply_revert(
+        &mut self,
+        plan: &RevertPlan,
+        reverted: DeltaId,
+        thread: &str,
+    ) -> Result<DeltaId> {
         assert!(plan.conflicts.is_empty(), "the plan has no conflict");
         let suffixed_paths = list_suffixed_paths(self.get_document(), &plan.head, &plan.updates)?;
         let author = self.author.clone();
+        let text = format!("{REVERT_TEXT_PREFIX}{reverted} of thread {thread}.");
         self.write_at(Some(&plan.head), |transaction| {
-            let message = Cause::begin_system_change(transaction, &author, text)?;
+            let message = Cause::begin_system_change(transaction, &author, &text)?;
             match write_updates(transaction, &plan.updates, &suffixed_paths)?.pop() {
                 Some((_, error)) => Err(error.into()),
                 None => Ok(message),

@@ -1,6 +1,8 @@
 //! Undoes one change of a text that has changed since.
 
-use crate::diff::{Replacement, diff_text};
+use std::ops::Range;
+
+use cdg_diff::{Replacement, diff_text, diff_text_lines};
 
 #[derive(Debug, Default, PartialEq)]
 pub struct RevertedText {
@@ -15,10 +17,38 @@ fn is_overlapping(left: &Replacement, right: &Replacement) -> bool {
     left == right || (left.start < right.end && right.start < left.end)
 }
 
+/// Counts the occurrences of `part` in `text` that overlap or touch `range`.
+fn count_occurrences(text: &str, range: &Range<usize>, part: &str) -> usize {
+    let start = text.ceil_char_boundary(range.start.saturating_sub(part.len()));
+    let end = text.floor_char_boundary(range.end + part.len());
+    text[start..end].matches(part).count()
+}
+
+/// Returns whether a later change has put `restored` at or beside `site`, which maps a range of `after`
+/// to `current`. A diff can attach that text to a neighboring change, which does not overlap `site`.
+fn is_restored_already(
+    after: &str,
+    current: &str,
+    later_blocks: &[Replacement],
+    site: &Replacement,
+    restored: &str,
+) -> bool {
+    let has_gained = |range: &Replacement| {
+        count_occurrences(current, &range.new, restored)
+            > count_occurrences(after, &range.old, restored)
+    };
+    let first = later_blocks.partition_point(|block| block.old.end < site.old.start);
+    let mut blocks =
+        (later_blocks[first..].iter()).take_while(|block| block.old.start <= site.old.end);
+    restored.contains(char::is_alphanumeric)
+        && (has_gained(site) || restored.contains('\n') && blocks.any(has_gained))
+}
+
 /// Applies to `current` the inverse of the change from `before` to `after`. The error lists the lines
 /// of `current`, from 1, at which a later change overlaps it or has moved its text.
 pub fn revert_text(before: &str, after: &str, current: &str) -> Result<RevertedText, Vec<usize>> {
     let later_changes = diff_text(after, current);
+    let later_blocks = diff_text_lines(after, current);
     let (mut result, mut conflict_lines, mut end) = (RevertedText::default(), Vec::new(), 0);
     let find_line = |offset: usize| current[..offset].matches('\n').count() + 1;
     for inverse in diff_text(after, before) {
@@ -44,10 +74,17 @@ pub fn revert_text(before: &str, after: &str, current: &str) -> Result<RevertedT
             Some(later) => later.new.end + (inverse.old.start - later.old.end),
             None => inverse.old.start,
         };
-        result
-            .text
-            .extend([&current[end..start], &before[inverse.new]]);
-        end = start + inverse.old.len();
+        let site = Replacement {
+            new: start..start + inverse.old.len(),
+            old: inverse.old,
+        };
+        let restored = &before[inverse.new];
+        if is_restored_already(after, current, &later_blocks, &site, restored) {
+            conflict_lines.push(find_line(start));
+            continue;
+        }
+        result.text.extend([&current[end..start], restored]);
+        end = site.new.end;
     }
     result.text += &current[end..];
     conflict_lines.dedup();
@@ -79,6 +116,32 @@ mod tests {
         ] {
             let result = revert_text(before, after, current).map(|reverted| reverted.text);
             assert_eq!(result, expected.map(str::to_owned), "{current:?}");
+        }
+    }
+
+    #[test]
+    fn text_that_is_restored_beside_a_later_change_is_not_duplicated() {
+        let texts = [
+            ["one\n", "two\n", "three\n"],
+            [
+                "    let a = f(1);\n",
+                "    let b = f(2);\n",
+                "    g(a, b);\n",
+            ],
+            ["é one\r\n", "é two\r\né 2\r\n", "é three\r\n"],
+            ["f(a", ", b", ", c)\n"],
+        ];
+        for [first, removed, last] in texts {
+            let (before, after) = ([first, removed, last].concat(), [first, last].concat());
+            let list_variants = |text: &str| [text.to_owned(), text.to_uppercase()];
+            for first in list_variants(first) {
+                for last in list_variants(last) {
+                    let current = format!("{first}{removed}{last}");
+                    if let Ok(reverted) = revert_text(&before, &after, &current) {
+                        assert_eq!(reverted.text, current);
+                    }
+                }
+            }
         }
     }
 }

@@ -88,8 +88,7 @@ pub fn run_revert(arguments: RevertArguments) -> Result<ExitCode> {
     );
     let (mut new_message, mut report) = (None, None);
     if !(arguments.dry_run || has_conflicts || patches.is_empty()) {
-        let text = format!("Reverted message {message} of thread {thread}.");
-        new_message = Some(worktree.apply_revert(&plan, &text)?);
+        new_message = Some(worktree.apply_revert(&plan, message, &thread)?);
         report = Some(worktree.update_files()?);
     }
     let result = json!({

@@ -71,6 +71,25 @@ fn a_revert_undoes_only_its_prompt() {
 }
 
 #[test]
+fn a_revert_keeps_equal_text_that_a_later_prompt_wrote() {
+    let checkout = run_prompts(&[
+        ("start", "pass\n", "import a\nrun()\n"),
+        ("add", "run()\n", "import b\nrun()\n"),
+        ("remove", "import b\n", ""),
+        ("extend", "run()\n", "import b\nimport c\nrun()\n"),
+    ]);
+    let output = checkout.run_steps(&format!("! cdg revert {}", find_prompt(&checkout, "add")));
+    assert!(
+        output.contains("conflict: auth.py:2: another call"),
+        "{output}"
+    );
+    for text in ["extend", "remove", "add"] {
+        checkout.run_cdg(&format!("revert {}", find_prompt(&checkout, text)));
+    }
+    assert_eq!(checkout.read_file("auth.py"), "import a\nrun()\n");
+}
+
+#[test]
 fn a_revert_restores_paths_and_modes_but_not_what_git_wrote() {
     let checkout = Checkout::create_repository();
     checkout.run_shell(
