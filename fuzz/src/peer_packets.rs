@@ -26,7 +26,10 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
                 if let NodeOutput::SendPacket { peer, packet, .. } = output {
                     let packet = packet.concat();
                     packets.extend((peer == 1).then(|| packet.clone()));
-                    nodes[peer as usize - 1].node.handle_packet(packet.into()).unwrap();
+                    nodes[peer as usize - 1]
+                        .node
+                        .handle_packet(packet.into())
+                        .unwrap();
                 }
             }
         }

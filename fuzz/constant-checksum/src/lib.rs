@@ -13,6 +13,10 @@ impl Hasher {
         Self
     }
 
+    pub fn new_with_initial(_checksum: u32) -> Self {
+        Self
+    }
+
     pub fn update(&mut self, _bytes: &[u8]) {}
 
     pub fn finalize(self) -> u32 {
