@@ -1,10 +1,9 @@
-# A shard never elects a leader after a forced recovery and a power loss
-- Status: open
-- Kind: crashes and hangs
-- Known issue: If the first leader after `cdg cluster force-recover` loses power while it changes the shard's voters, and another voter reboots, the shard may stay without a leader although all nodes run
-- Advice: After a forced recovery, wait until the cluster is healthy before you stop a node
-- Expected failure: `shard_elects_a_leader_after_a_forced_recovery_and_a_power_loss`
+# A shard never elected a leader after a forced recovery and a power loss
+- Status: fixed
 - Finder: a model that ran random seeds of the simulator
-- Symptom: In the disasters of seed 195762357412461 at c44b0044, all four nodes report the voters 1 and 2, the learner 4 and no leader for 150 s. Node 1 finishes its recovery again every 1.8 s, with its log at index 190 and a floor of 191.
-- Cause: Not diagnosed. Node 4 became the leader at index 191 after the forced recovery, and lost power 0.3 s later with index 192. It may be the only node with the floor's entry, and a learner in that replica set.
-- Test: It replays the seed, so a change of replication's timing can hide the bug. It needs a scripted scenario.
+- Symptom: In the disasters of seed 195762357412461 at c44b0044, all four nodes reported the voters 1 and 2, the learner 4 and no leader for 150 s.
+- Cause: The forced voters 2 and 4 elected node 4, which lost power with an entry that only it had. Forced voters are held in memory, so node 4 returned as a learner that could not campaign, and refused its vote to a shorter log. Node 2 still had its forced voters, and required that vote. Node 1 was behind node 2. The first guess, that only the learner had the floor's entry, was wrong.
+- Invariant: While all nodes run on intact disks, some node can win an election: a node whose vote is required can either grant it or lead. The quorum model now checks this in every state after a forced recovery (`NoElectableNode`), and has found [one remaining violation](excluded_voter_keeps_a_lost_proposal.md).
+- Fix: A voter without a leader drops its forced voters once it has reached its floor and all voters run; this equals a restart with the marker. A learner whose log proposes it as one of two voters may campaign, and the other one follows it after a report of that proposal. Floors, the log comparison and quorums are unchanged.
+- Rejected: The first rule alone fixes the seed, but deadlocks once both logs hold the proposed set. Following a learner only by the proposal in the follower's own log deadlocks too: the model found a run in which the excluded voter holds the proposal and the follower has lost it.
+- Test: `tools/cdg-sim/tests/scenarios/demotion.rs::group_elects_a_leader_after_one_or_two_interrupted_forced_recoveries` reboots the learner after each round of packets, and replaces the replay of the seed. It fails without either rule, as do the model's mutations `voter-keeps-forced-voters` and `proposed-voter-cannot-lead`.

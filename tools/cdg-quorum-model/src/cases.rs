@@ -25,6 +25,10 @@ pub enum Mutation {
     ReadKeepsAcknowledgements,
     /// A quorum of the forced voters need not intersect those of a proposed set.
     ForcingIgnoresProposals,
+    /// A voter keeps its forced voters although its campaigns fail and all voters run.
+    VoterKeepsForcedVoters,
+    /// A learner may not lead although the proposed set of two voters needs its vote.
+    ProposedVoterCannotLead,
 }
 
 #[derive(Clone, Debug)]
@@ -42,6 +46,8 @@ pub struct Case {
     pub has_replaced_machine: bool,
     pub has_reads: bool,
     pub has_forced_recovery: bool,
+    /// Whether a state without an electable node is a violation.
+    pub requires_electable_node: bool,
     pub mutation: Option<Mutation>,
 }
 
@@ -59,6 +65,7 @@ impl Case {
             has_replaced_machine: false,
             has_reads: false,
             has_forced_recovery: false,
+            requires_electable_node: true,
             mutation: None,
         }
     }

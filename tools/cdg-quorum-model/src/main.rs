@@ -19,6 +19,9 @@ struct Arguments {
     /// The number of campaigns [default: that of the case]
     #[arg(long)]
     elections: Option<u8>,
+    /// Continue past states in which no node can win an election
+    #[arg(long)]
+    ignore_electability: bool,
     /// Take random walks from this seed, instead of visiting every state
     #[arg(long)]
     seed: Option<u64>,
@@ -31,6 +34,7 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let mut case = find_case(&arguments.case).expect("the parser accepts only known names");
     case.mutation = arguments.mutation;
+    case.requires_electable_node = !arguments.ignore_electability;
     case.max_election_count = arguments.elections.unwrap_or(case.max_election_count);
     let outcome = match arguments.seed {
         Some(seed) => search_randomly(&case, seed, arguments.max_states),

@@ -2,6 +2,8 @@
 
 use arrayvec::ArrayVec;
 
+use crate::cases::{Case, Mutation};
+
 pub const MAX_NODE_COUNT: usize = 6;
 const MAX_LOG_LENGTH: usize = 16;
 /// A bit for each node.
@@ -115,12 +117,23 @@ impl Process {
         last.filter(|set| set.position > self.set.position)
     }
 
-    /// The nodes that may campaign.
-    pub fn get_voters(&self) -> NodeMask {
-        match self.forced_voters {
-            0 => self.set.members.voters,
-            voters => voters,
-        }
+    /// Whether this process supports `leader`, which may be itself, as a candidate or leader.
+    pub fn supports_leader(&self, case: &Case, leader: &Self) -> bool {
+        let pair = 1 << self.node | 1 << leader.node;
+        let is_proposed = (leader.get_proposed_two_voter_set())
+            .is_some_and(|set| set.members.voters & pair == pair)
+            && leader.set.position == self.set.position
+            && !case.is_mutated(Mutation::ProposedVoterCannotLead);
+        is_proposed
+            || contains(
+                self.set.members.voters | self.forced_voters,
+                leader.node.into(),
+            )
+    }
+
+    fn get_proposed_two_voter_set(&self) -> Option<ReplicaSet> {
+        let proposed = self.get_proposed_set();
+        proposed.filter(|set| set.members.voters.count_ones() == 2)
     }
 
     /// The members whose majorities this process needs as a candidate or leader.
@@ -128,9 +141,8 @@ impl Process {
         if self.forced_voters != 0 {
             return Members::new(self.forced_voters, 0);
         }
-        let proposed = self.get_proposed_set();
-        let demotion = proposed.filter(|set| set.members.voters.count_ones() == 2);
-        demotion.unwrap_or(self.set).members
+        let proposed = self.get_proposed_two_voter_set();
+        proposed.unwrap_or(self.set).members
     }
 }
 

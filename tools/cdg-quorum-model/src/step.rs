@@ -16,6 +16,8 @@ pub enum Violation {
     StaleRead,
     /// With intact disks, the loss of one node leaves a witness ahead of all other voters.
     BlockedElection,
+    /// All nodes run on intact disks after a forced recovery, and none can win an election.
+    NoElectableNode,
 }
 
 /// `actor` and `peer` index [`State::processes`].
@@ -163,8 +165,7 @@ pub fn list_steps(case: &Case, state: &State) -> Vec<Step> {
         {
             steps.push(Step::Resume { actor });
         }
-        if state.election_count < case.max_election_count
-            && contains(process.get_voters(), process.node.into())
+        if state.election_count < case.max_election_count && process.supports_leader(case, process)
         {
             steps.push(Step::Campaign { actor });
         }
@@ -199,6 +200,7 @@ pub fn apply_step(case: &Case, state: &State, step: Step) -> Result<Option<State
         return Ok(None);
     }
     transition.check_availability()?;
+    transition.check_electability()?;
     Ok(Some(transition.state))
 }
 
@@ -296,12 +298,10 @@ impl Transition<'_> {
     /// Delivers a Raft request to a recovered `peer`, which adopts its term.
     fn send_request(&mut self, actor: usize, peer: usize) -> Option<()> {
         self.send_packet(actor, peer)?;
-        let Process { node, term, .. } = self.state.processes[actor];
-        let receiver = &mut self.state.processes[peer];
-        if receiver.floor.is_none()
-            || receiver.term > term
-            || !contains(receiver.get_voters(), node.into())
-        {
+        let sender = &self.state.processes[actor];
+        let is_supported = self.state.processes[peer].supports_leader(self.case, sender);
+        let (term, receiver) = (sender.term, &mut self.state.processes[peer]);
+        if receiver.floor.is_none() || receiver.term > term || !is_supported {
             return None;
         }
         if receiver.term < term {
@@ -312,7 +312,7 @@ impl Transition<'_> {
 
     fn campaign(&mut self, actor: usize) -> Option<()> {
         let process = &mut self.state.processes[actor];
-        if !contains(process.get_voters(), process.node.into())
+        if !process.supports_leader(self.case, process)
             || process.get_last_position() < process.floor?
             || matches!(process.role, Role::Leader { .. })
         {
@@ -708,6 +708,44 @@ impl Transition<'_> {
         Some(())
     }
 
+    /// Checks the state in which every node runs and knows the newest committed set. Floors are
+    /// ignored, because a node without a leader replaces its floor by the voters' highest position.
+    fn check_electability(&self) -> Result<(), Violation> {
+        if !self.case.requires_electable_node
+            || self.state.bad_node.is_some()
+            || !self.state.is_forced
+        {
+            return Ok(());
+        }
+        let (case, state) = (self.case, self.state.clone());
+        let sets = state.processes.iter().map(|process| process.set);
+        let set = sets.max_by_key(|set| set.position).expect("nodes exist");
+        let mut settled = Transition { case, state };
+        for node in 0..case.count_nodes() {
+            settled.adopt_set(node, set);
+            if contains(set.members.voters, node)
+                && !case.is_mutated(Mutation::VoterKeepsForcedVoters)
+            {
+                // For safety, this rule is a `Step::Resume`.
+                settled.state.processes[node].forced_voters = 0;
+            }
+        }
+        let processes = &settled.state.processes;
+        let is_electable = |candidate: &Process| {
+            let is_supporter = |voter: &&Process| {
+                voter.supports_leader(case, candidate)
+                    && voter.get_last_position() <= candidate.get_last_position()
+            };
+            let supporters = processes.iter().filter(is_supporter);
+            let votes = supporters.fold(0, |mask, voter| mask | 1 << voter.node);
+            is_supporter(&candidate) && has_quorum(votes, candidate.get_quorum_members())
+        };
+        match processes.iter().any(is_electable) {
+            true => Ok(()),
+            false => Err(Violation::NoElectableNode),
+        }
+    }
+
     fn check_availability(&self) -> Result<(), Violation> {
         if self.state.bad_node.is_some() || self.state.is_forced || self.case.sets.len() > 1 {
             return Ok(());
@@ -766,4 +804,52 @@ fn compute_floor(case: &Case, process: &Process) -> Option<Position> {
         && (reports.proposals == 0 || case.is_mutated(Mutation::RecoveryIgnoresProposals))
         && count_reports(all) >= all.count_ones().div_ceil(2);
     is_complete.then_some(reports.voter_position.max(reports.witness_position))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cases::find_case;
+
+    /// See `journal/bugs/excluded_voter_keeps_a_lost_proposal.md`.
+    #[test]
+    #[should_panic(expected = "NoElectableNode")]
+    fn node_is_electable_while_only_the_excluded_voter_has_a_proposal() {
+        let create_append = |actor, peer, length| Step::Append {
+            actor,
+            peer,
+            length,
+            is_reply_lost: false,
+        };
+        let steps = [
+            // Node 0 demotes node 2.
+            Step::ProposeSet { actor: 0 },
+            create_append(0, 1, 1),
+            create_append(0, 2, 1),
+            Step::Sync { actor: 0 },
+            Step::Commit { actor: 0 },
+            // Node 2 leads, and loses a proposal that only node 1 has received.
+            Step::Force { running: 0b101 },
+            Step::Campaign { actor: 2 },
+            Step::RequestVote { actor: 2, peer: 0 },
+            create_append(2, 0, 2),
+            Step::Sync { actor: 2 },
+            Step::Commit { actor: 2 },
+            Step::ProposeSet { actor: 2 },
+            create_append(2, 1, 3),
+            Step::Resume { actor: 2 },
+            // Node 0 leads, and loses an entry that only node 2 has received.
+            Step::Campaign { actor: 0 },
+            Step::RequestVote { actor: 0, peer: 2 },
+            create_append(0, 2, 3),
+            Step::Resume { actor: 0 },
+        ];
+        let case = find_case("force-demoted").unwrap();
+        let mut state = case.create_initial_state();
+        for step in steps {
+            state = apply_step(&case, &state, step)
+                .unwrap()
+                .expect("the step is enabled");
+        }
+    }
 }

@@ -40,6 +40,8 @@ fn removed_rules_have_counterexamples() {
         ("three-voters", Mutation::MarkerRaisesIncarnation),
         ("two-witnesses", Mutation::CandidateKeepsVotes),
         ("force-move", Mutation::ForcingIgnoresProposals),
+        ("force-demoted", Mutation::VoterKeepsForcedVoters),
+        ("force-demoted", Mutation::ProposedVoterCannotLead),
         ("add-witness", Mutation::RecoveryIgnoresStability),
     ] {
         let case = Case {

@@ -42,12 +42,3 @@ fn a_voter_is_queried_again_after_a_divergent_report() {
         assert!(violations.is_empty(), "{violations:#?}");
     }
 }
-
-/// See `journal/bugs/shard_stays_leaderless_after_forced_recovery.md`.
-#[test]
-#[should_panic(expected = "the cluster is not healthy")]
-fn shard_elects_a_leader_after_a_forced_recovery_and_a_power_loss() {
-    let seed = 195_762_357_412_461;
-    let violations = run_seeds(seed..seed + 1).violations;
-    assert!(violations.is_empty(), "{violations:#?}");
-}

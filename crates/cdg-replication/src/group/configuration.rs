@@ -18,6 +18,7 @@ use raft::{Changer, INVALID_ID, StateRole};
 use super::Group;
 use crate::NodeId;
 use crate::context::Context;
+use crate::format::packet::Report;
 use crate::format::record::Change;
 use crate::history::get_epoch;
 use crate::replica_set::{LogPosition, ReplicaSet};
@@ -87,9 +88,33 @@ impl Group {
         self.is_in_quorum(node) && !self.replicas.learners.contains(&node)
     }
 
-    /// A forced recovery can fail, so the voters that it has excluded are still followed.
+    /// The uncommitted set of two voters, which is in effect as soon as it is in the log.
+    fn get_proposed_two_voter_set(&self) -> Option<&ReplicaSet> {
+        self.get_proposed_set()
+            .filter(|set| set.voters.len() == MIN_VOTER_COUNT && set.contains(self.raft.id))
+    }
+
+    /// A forced recovery can fail, so the voters that it has excluded are still followed. Its proposed
+    /// set can require the vote of a learner with the longest log, which must then be able to lead.
     pub(super) fn may_lead(&self, node: NodeId) -> bool {
-        self.replicas.voters.contains(&node) || self.get_voters().contains(&node)
+        let is_proposed_voter = match node == self.raft.id {
+            true => {
+                (self.get_proposed_two_voter_set()).is_some_and(|set| set.voters.contains(&node))
+            }
+            false => self.proposed_voter == Some((node, self.replicas.position)),
+        };
+        is_proposed_voter
+            || self.replicas.voters.contains(&node)
+            || self.get_voters().contains(&node)
+    }
+
+    /// Records whether the log of the learner `peer` proposes it and this node as the only voters.
+    pub(super) fn update_proposed_voter(&mut self, peer: NodeId, report: &Report) {
+        if self.replicas.learners.contains(&peer) {
+            let voters = &report.proposed_voters;
+            let is_pair = voters[..] == [peer, self.raft.id] || voters[..] == [self.raft.id, peer];
+            self.proposed_voter = is_pair.then_some((peer, report.replicas.position));
+        }
     }
 
     /// The voters that count toward a quorum.
@@ -115,10 +140,7 @@ impl Group {
     /// Configures the library with the set that is in effect. Call it after any change to the log
     /// or to the committed set.
     pub(super) fn update_quorum(&mut self) {
-        let demotion = self
-            .get_proposed_set()
-            .filter(|set| set.voters.len() == MIN_VOTER_COUNT && set.contains(self.raft.id));
-        let effective = demotion.unwrap_or(&self.replicas);
+        let effective = self.get_proposed_two_voter_set().unwrap_or(&self.replicas);
         if effective.position == self.quorum_position
             || effective.position == LogPosition::default()
         {

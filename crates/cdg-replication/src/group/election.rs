@@ -85,6 +85,7 @@ impl Group {
         };
         if elapsed_ticks >= timeout_ticks + delay_ticks + self.get_rank(context, self.raft.id) {
             self.raft.leader_id = INVALID_ID;
+            self.abandon_forced_voters(context);
             // A replica that cannot receive votes would only make the others abandon their rounds.
             if self.receives_from_quorum(context) {
                 self.campaign(context);
@@ -110,7 +111,7 @@ impl Group {
         !context.has_any_condition(Condition::ShuttingDown)
             && !self.is_damaged()
             && !self.is_replacing_log()
-            && self.get_voters().contains(&self.raft.id)
+            && self.may_lead(self.raft.id)
             && log.persisted > 0
             && !would_lead_unsynced
             && self.has_reached_floor()

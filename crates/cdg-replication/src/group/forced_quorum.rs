@@ -73,6 +73,24 @@ impl Group {
         (intersects_quorums && forced.contains(&self.raft.id)).then_some((forced, floor))
     }
 
+    /// Returns a voter that has reached its floor to the committed set, if all voters run again. Call it
+    /// only when the group has no leader.
+    ///
+    /// A forced learner that restarts forgets that it may campaign, yet refuses its vote to a shorter
+    /// log. This step is safe at any time, because it is equivalent to a restart with the marker.
+    pub(super) fn abandon_forced_voters(&mut self, context: &Context) {
+        let voters = &self.replicas.voters;
+        if self.forced_voters.is_some()
+            && self.has_reached_floor()
+            && voters.contains(&self.raft.id)
+            && voters.iter().all(|&node| !context.is_absent(node))
+        {
+            self.raft.become_follower(self.raft.term, INVALID_ID);
+            self.set_forced_voters(None);
+            self.update_quorum();
+        }
+    }
+
     /// The set that the forced voters commit.
     pub(super) fn create_forced_set(&self) -> Option<ReplicaSet> {
         let voters = self.forced_voters.clone()?;

@@ -61,6 +61,8 @@ pub(crate) struct Group {
     quorum_position: LogPosition,
     /// Replaces the voters and witnesses of `replicas`, until a forced recovery has committed it.
     forced_voters: Option<Vec<NodeId>>,
+    /// A learner whose log proposes it and this node as the voters, and the position of its committed set.
+    proposed_voter: Option<(NodeId, LogPosition)>,
     persistence: Persistence,
     recovery: Recovery,
     /// The peers whose last message had a divergent history.
@@ -102,6 +104,7 @@ impl Group {
                 .into_raft(context.config.node_id, hard_state, &stored.replicas),
             quorum_position: LogPosition::default(),
             forced_voters: None,
+            proposed_voter: None,
             replicas: Arc::new(stored.replicas),
             recovery: Recovery::new(context.resume.get_floor(id)),
             diverged_peers: BTreeSet::new(),

@@ -193,6 +193,7 @@ impl Group {
         let is_diverged = self.diverged_peers.contains(&peer);
         if !is_diverged {
             self.adopt_replicas(context, &report.replicas);
+            self.update_proposed_voter(peer, &report);
         }
         if let Some(reports) = &mut self.recovery.reports
             && report.query_id == self.recovery.query_id

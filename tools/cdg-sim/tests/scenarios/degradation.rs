@@ -5,7 +5,6 @@ use std::time::Duration;
 use cdg_node::{MembershipChange, NodeId};
 use cdg_replication::{Condition, Conditions};
 use cdg_sim::cluster::{Cluster, ClusterOptions, LinkState, StopMode};
-use cdg_storage::Disk;
 
 use crate::support::*;
 
@@ -51,14 +50,6 @@ fn pause_repeatedly(
 
 fn get_conditions(cluster: &mut Cluster, observer: NodeId, node: NodeId) -> Conditions {
     get_status(cluster, observer).nodes[node as usize - 1].conditions
-}
-
-fn set_free_space(cluster: &mut Cluster, node: NodeId, free_bytes: u64) {
-    cluster.inject_disk_error(node, |disk| {
-        disk.set_capacity(1 << 30);
-        disk.set_capacity((1 << 30) - disk.get_space().unwrap().available_bytes + free_bytes);
-    });
-    cluster.run_for(2 * SECOND);
 }
 
 #[test]

@@ -169,6 +169,65 @@ fn forced_recovery_continues_from_the_demoted_node_if_the_voter_is_empty() {
     assert_recovers_with_keys(&mut cluster, &[KEY, "forced"]);
 }
 
+/// Stops one of two voters while all logs are equal. Returns the other voter, and the learner, which wins
+/// each forced election because that voter is low on disk space.
+fn prepare_election_of_learner() -> (Cluster, [NodeId; 2]) {
+    let (mut cluster, [stopped, voter, learner]) = demote_voter();
+    assert!(write_key(&mut cluster, stopped, KEY));
+    // The leader stops before it receives the acknowledgement for which it would promote the learner.
+    cluster.set_link(stopped, learner, LinkState::Open);
+    cluster.set_link(learner, stopped, LinkState::Captured);
+    assert!(cluster.wait_until(TIMEOUT, |cluster| {
+        cluster.deliver_captured_packets();
+        cluster.run_for(SECOND / 20);
+        has_applied_key(cluster, learner, KEY)
+    }));
+    cluster.stop_node(stopped, StopMode::Reboot);
+    cluster.open_all_links();
+    set_free_space(&mut cluster, voter, 56 << 10);
+    cluster.run_for(SECOND);
+    (cluster, [voter, learner])
+}
+
+/// For each of `round_counts`, forces recovery and reboots the learner after that many rounds of packets.
+/// Then expects a healthy cluster. Returns whether the learner was serving before its last reboot.
+fn run_interrupted_forced_recoveries(round_counts: &[u32]) -> bool {
+    println!("round_counts: {round_counts:?}");
+    let (mut cluster, [voter, learner]) = prepare_election_of_learner();
+    let mut is_serving = false;
+    for &round_count in round_counts {
+        assert!(round_count < 100, "the learner never became the leader");
+        cluster.set_links(learner, &[voter], LinkState::Captured);
+        cluster.force_recovery(learner);
+        for _ in 0..round_count {
+            cluster.deliver_captured_packets();
+            cluster.run_for(SECOND / 20);
+        }
+        is_serving = list_leaders(&mut cluster) == [learner];
+        cluster.stop_node(learner, StopMode::Reboot);
+        cluster.open_all_links();
+        // The command expires meanwhile, so it does not force the next process.
+        cluster.run_for(5 * SECOND);
+        cluster.start_node(learner);
+        cluster.run_for(2 * SECOND);
+    }
+    set_free_space(&mut cluster, voter, 1 << 20);
+    assert_recovers_with_keys(&mut cluster, &[KEY]);
+    is_serving
+}
+
+/// The learner can have the longest log and no forced voters, while the voter requires its vote: by its
+/// own forced voters, or by a proposed set.
+#[test]
+fn group_elects_a_leader_after_one_or_two_interrupted_forced_recoveries() {
+    for first_count in (0..).take_while(|&count| !run_interrupted_forced_recoveries(&[count])) {
+        let mut second_count = 0;
+        while !run_interrupted_forced_recoveries(&[first_count, second_count]) {
+            second_count += 1;
+        }
+    }
+}
+
 /// Demotes a voter, stops the leader and empties the other voter. Returns those three nodes.
 fn lose_both_remaining_voters() -> (Cluster, [NodeId; 3]) {
     let (mut cluster, [stopped, emptied, demoted]) = start_group();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cdg_host::store::{ShardReader, WriteBatch};
 use cdg_node::{ClusterStatus, MembershipChange, NodeId, ShardRequest, ShardResponse};
 use cdg_sim::cluster::{Cluster, ClusterOptions, Notification, StopMode, format_address};
-use cdg_storage::SimulatedDisk;
+use cdg_storage::{Disk, SimulatedDisk};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 /// Long enough for several elections.
@@ -197,4 +197,12 @@ pub fn write_to_leader(cluster: &mut Cluster, nodes: &[NodeId], key: &str) {
         write_key(cluster, leader, key)
     });
     assert!(is_written, "no leader accepted {key}");
+}
+
+pub fn set_free_space(cluster: &mut Cluster, node: NodeId, free_bytes: u64) {
+    cluster.inject_disk_error(node, |disk| {
+        disk.set_capacity(1 << 30);
+        disk.set_capacity((1 << 30) - disk.get_space().unwrap().available_bytes + free_bytes);
+    });
+    cluster.run_for(2 * SECOND);
 }
