@@ -2,8 +2,6 @@
 
 use arrayvec::ArrayVec;
 
-use crate::cases::{Case, Mutation};
-
 pub const MAX_NODE_COUNT: usize = 6;
 const MAX_LOG_LENGTH: usize = 16;
 /// A bit for each node.
@@ -117,21 +115,7 @@ impl Process {
         last.filter(|set| set.position > self.set.position)
     }
 
-    /// Whether this process supports `leader`, which may be itself, as a candidate or leader.
-    pub fn supports_leader(&self, case: &Case, leader: &Self) -> bool {
-        let pair = 1 << self.node | 1 << leader.node;
-        let is_proposed = (leader.get_proposed_two_voter_set())
-            .is_some_and(|set| set.members.voters & pair == pair)
-            && leader.set.position == self.set.position
-            && !case.is_mutated(Mutation::ProposedVoterCannotLead);
-        is_proposed
-            || contains(
-                self.set.members.voters | self.forced_voters,
-                leader.node.into(),
-            )
-    }
-
-    fn get_proposed_two_voter_set(&self) -> Option<ReplicaSet> {
+    pub fn get_proposed_two_voter_set(&self) -> Option<ReplicaSet> {
         let proposed = self.get_proposed_set();
         proposed.filter(|set| set.members.voters.count_ones() == 2)
     }

@@ -165,7 +165,7 @@ pub fn list_steps(case: &Case, state: &State) -> Vec<Step> {
         {
             steps.push(Step::Resume { actor });
         }
-        if state.election_count < case.max_election_count && process.supports_leader(case, process)
+        if state.election_count < case.max_election_count && supports_leader(case, process, process)
         {
             steps.push(Step::Campaign { actor });
         }
@@ -299,7 +299,7 @@ impl Transition<'_> {
     fn send_request(&mut self, actor: usize, peer: usize) -> Option<()> {
         self.send_packet(actor, peer)?;
         let sender = &self.state.processes[actor];
-        let is_supported = self.state.processes[peer].supports_leader(self.case, sender);
+        let is_supported = supports_leader(self.case, &self.state.processes[peer], sender);
         let (term, receiver) = (sender.term, &mut self.state.processes[peer]);
         if receiver.floor.is_none() || receiver.term > term || !is_supported {
             return None;
@@ -312,7 +312,7 @@ impl Transition<'_> {
 
     fn campaign(&mut self, actor: usize) -> Option<()> {
         let process = &mut self.state.processes[actor];
-        if !process.supports_leader(self.case, process)
+        if !supports_leader(self.case, process, process)
             || process.get_last_position() < process.floor?
             || matches!(process.role, Role::Leader { .. })
         {
@@ -733,7 +733,7 @@ impl Transition<'_> {
         let processes = &settled.state.processes;
         let is_electable = |candidate: &Process| {
             let is_supporter = |voter: &&Process| {
-                voter.supports_leader(case, candidate)
+                supports_leader(case, voter, candidate)
                     && voter.get_last_position() <= candidate.get_last_position()
             };
             let supporters = processes.iter().filter(is_supporter);
@@ -763,6 +763,20 @@ impl Transition<'_> {
             false => Ok(()),
         }
     }
+}
+
+/// Whether `process` supports `leader`, which may be itself, as a candidate or leader.
+fn supports_leader(case: &Case, process: &Process, leader: &Process) -> bool {
+    let pair = 1 << process.node | 1 << leader.node;
+    let is_proposed = (leader.get_proposed_two_voter_set())
+        .is_some_and(|set| set.members.voters & pair == pair)
+        && leader.set.position == process.set.position
+        && !case.is_mutated(Mutation::ProposedVoterCannotLead);
+    is_proposed
+        || contains(
+            process.set.members.voters | process.forced_voters,
+            leader.node.into(),
+        )
 }
 
 /// The end of the synced or committed log.
