@@ -101,3 +101,14 @@ also share blobs and give an office one outbound connection. Once blobs use cach
 - The cache first sent its greeting without waiting for the client's. A client that read it first never sent its own, waited 1 s, and went direct. Every
   answer was right, so only the cache's byte counts showed it.
 - I expected a limit on each block's age to find slow caches. A window of several blocks hides one that is steadily slow.
+
+## Review of the changed tests
+
+A model that did not write the caches reviewed these changes.
+
+| Change | Verdict |
+| --- | --- |
+| Two process tests repeated an attempt for up to 120 s, until the bytes took the expected path | Weaker than before: a path that is usually wrong passed, and the number of attempts depended on the load. They now get five attempts, and print each miss. Downloads are checked in every attempt, and the simulator's `nodes_send_about_one_copy` checks the path without retries. |
+| The slow-host test allows five copies | Accepted. The bound of three was never committed. The run is deterministic and sends 3.7 copies; a copy for each cache would be ten. |
+| The seeds test no longer counts `failed_cache_peers` | Accepted, because 3 hits in 300 seeds can vanish with any change of timing. But no simulated test then required that a faulty peer is detected, so the faulty storms now assert that. |
+| Type annotations in `disk_space.rs` | The assertions are unchanged. |

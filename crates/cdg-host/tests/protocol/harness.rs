@@ -15,6 +15,7 @@ use cdg_sync::{
     ClientConfig, ClientOutput, MemoryStore, SocketId, SyncClient, SyncError, SyncReport,
     SyncTimeout, Until,
 };
+use cdg_wire::cache_frame::CACHE_SCHEME;
 use cdg_wire::negotiation::ClusterHash;
 use cdg_wire::{
     ClientDecoder, ClientEncoder, ClientFrame, ClusterIdentity, Identity, OpenRequest, Refusal,
@@ -54,6 +55,8 @@ pub struct Replica {
     pub is_paused: bool,
     /// The version that the nodes take its new connections to offer.
     pub version: Version,
+    /// The connection to its cache, and what it has sent there. The test answers.
+    pub cache_connection: Option<(SocketId, Vec<u8>)>,
     results: BTreeMap<u64, Result<SyncReport, SyncError>>,
 }
 
@@ -221,6 +224,7 @@ impl World {
             store,
             is_paused: false,
             version: Version::LATEST,
+            cache_connection: None,
             results: BTreeMap::new(),
         });
         self.replicas.len() - 1
@@ -321,6 +325,10 @@ impl World {
                 .map(|(&id, _)| id)
         };
         match output {
+            ClientOutput::Connect { socket, address } if address.starts_with(CACHE_SCHEME) => {
+                self.replicas[replica].cache_connection = Some((socket, Vec::new()));
+                self.replicas[replica].client.handle_connected(socket);
+            }
             ClientOutput::Connect { socket, address } => {
                 let node = address.parse().unwrap_or(self.leader);
                 if self.is_firewalled && address != LOAD_BALANCER {
@@ -340,6 +348,10 @@ impl World {
                         .unwrap()
                         .input
                         .extend_from_slice(&bytes);
+                } else if let Some((id, output)) = &mut self.replicas[replica].cache_connection
+                    && *id == socket
+                {
+                    output.extend(bytes);
                 }
             }
             ClientOutput::Close { socket } => {

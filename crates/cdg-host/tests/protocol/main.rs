@@ -1,6 +1,7 @@
 //! Clients and hosts joined in memory, in virtual time. Replication is replaced by a queue.
 
 mod blobs;
+mod caches;
 mod connection_queue;
 mod erasure;
 mod faults;

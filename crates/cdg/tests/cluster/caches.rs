@@ -5,9 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 
-use cdg_testkit::{
-    CacheProcess, Cluster, DEFAULT_TIMEOUT, Endpoint, Signal, run_command, wait_until,
-};
+use cdg_testkit::{CacheProcess, Cluster, Endpoint, Signal, run_command};
 
 use crate::support::{
     BINARY, Client, THREAD, create_command, create_token, download_messages, expect_command_error,
@@ -18,6 +16,7 @@ const MESSAGE_COUNT: usize = 4;
 /// A message compresses to half of this, which is more than one block.
 const MESSAGE_BYTES: usize = 3 << 20;
 const LOG_BYTES: u64 = (MESSAGE_COUNT * MESSAGE_BYTES / 2) as u64;
+const MAX_ATTEMPT_COUNT: u32 = 5;
 const SECRET: &str = "sk-live-0123456789abcdef";
 
 /// Fills the thread with a log that is large enough for a cache. Returns its messages.
@@ -73,15 +72,22 @@ fn start_relay(target: String, filter: impl Fn(&mut [u8]) + Send + Sync + 'stati
     address
 }
 
-/// Repeats `run_attempt` until its bytes have taken the expected path. On an overloaded machine, a timeout
-/// or an election may send them another way. Every attempt checks its downloads.
-fn wait_for_path(description: &str, mut run_attempt: impl FnMut() -> bool) {
-    wait_until(description, DEFAULT_TIMEOUT, || run_attempt().then_some(())).unwrap();
+/// Repeats `run_attempt` until its bytes have taken the expected path, up to [`MAX_ATTEMPT_COUNT`] times. On an
+/// overloaded machine, a timeout or an election may send them another way. Every attempt checks its downloads.
+#[track_caller]
+fn expect_path(description: &str, mut run_attempt: impl FnMut() -> bool) {
+    for attempt in 1..=MAX_ATTEMPT_COUNT {
+        if run_attempt() {
+            return;
+        }
+        eprintln!("attempt {attempt} took another path; expected: {description}");
+    }
+    panic!("all {MAX_ATTEMPT_COUNT} attempts took another path; expected: {description}");
 }
 
 #[test]
 fn one_copy_leaves_the_nodes_for_all_replicas_of_two_caches() {
-    wait_for_path("the caches share one copy", shares_one_copy);
+    expect_path("the caches share one copy", shares_one_copy);
 }
 
 fn shares_one_copy() -> bool {
@@ -180,7 +186,7 @@ fn dead_paused_or_corrupting_cache_changes_no_download() {
     let cluster = start_cluster();
     let messages = upload_log(&cluster);
     for signal in [Signal::Kill, Signal::Stop] {
-        wait_for_path("a cache meets its faulty peer", || {
+        expect_path("a cache meets its faulty peer", || {
             // The second cache is told to get its blocks from the first.
             let [faulty, healthy] = [start_cache(), start_cache()];
             expect_messages(&use_cache(&cluster, &faulty.get_address()), &messages);

@@ -96,6 +96,11 @@ fn faulty_cache_costs_at_most_three_seconds_and_only_its_own_replicas_leave() {
                 outcome.rejoined_ms <= healthy.rejoined_ms + MAX_FAULT_COST_MS,
                 "{description}"
             );
+            // A cache that is dead from the start is in no route.
+            assert!(
+                fault_ms == 0 || outcome.avoided_source_count > 0,
+                "{description}"
+            );
             assert!(
                 outcome.cache_error_count <= replicas_per_cache,
                 "{description}"
