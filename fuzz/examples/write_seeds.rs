@@ -5,6 +5,7 @@ use std::path::Path;
 
 fn main() -> std::io::Result<()> {
     for (target, seeds) in [
+        ("cache_stream", cdg_fuzz::cache_stream::create_seeds()),
         ("client_stream", cdg_fuzz::client_stream::create_seeds()),
         ("history", cdg_fuzz::history::create_seeds()),
         ("node_directory", cdg_fuzz::node_directory::create_seeds()),

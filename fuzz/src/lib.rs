@@ -1,6 +1,7 @@
 //! Fuzz targets. Each public module has `check_input`, which must neither panic nor allocate without
 //! bound, and `create_seeds`, which returns valid inputs. `scripts/fuzz` runs them.
 
+pub mod cache_stream;
 pub mod client_stream;
 pub mod history;
 mod node;
