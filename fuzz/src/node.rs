@@ -1,5 +1,6 @@
 //! A node on a simulated disk, in virtual time.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use cdg_storage::SimulatedDisk;
 use cdg_wire::{ClientFrame, Identity, ServerFrame};
 
 const STEPS_PER_FRAME: usize = 3;
+const MAX_ELECTION_STEP_COUNT: usize = 100;
 
 pub struct SimulatedNode {
     pub node: Node,
@@ -58,18 +60,29 @@ impl SimulatedNode {
         &mut self,
         frames: impl IntoIterator<Item = ClientFrame>,
     ) -> Vec<ServerFrame> {
+        // A node on a damaged directory may never lead.
+        for _ in 0..MAX_ELECTION_STEP_COUNT {
+            if self.node.get_leader(0).is_some() {
+                break;
+            }
+            self.run_step();
+        }
         let mut replies = self.collect_replies();
         self.node.handle_connect(
             1,
             Arc::new(Identity::new_admin("admin")),
             cdg_wire::Version::LATEST,
         );
-        for frame in frames
-            .into_iter()
-            .filter(|frame| !matches!(frame, ClientFrame::Hello { .. }))
-        {
+        let mut frames = VecDeque::from_iter(frames);
+        frames.retain(|frame| !matches!(frame, ClientFrame::Hello { .. }));
+        while let Some(frame) = frames.pop_front() {
             self.node.handle_frame(1, frame);
-            replies.extend(self.collect_replies());
+            for reply in self.collect_replies() {
+                if let ServerFrame::CreditRequest(byte_count) = reply {
+                    frames.push_back(ClientFrame::Credit(byte_count));
+                }
+                replies.push(reply);
+            }
         }
         self.node.handle_disconnect(1);
         replies
