@@ -18,7 +18,8 @@ the 40th took 217 ms. One splice took 65M instructions after 10 forks of one bas
 | Listing compared each pair of simultaneous keystrokes on a line | One test covers all of them |
 | Listing compared each old conflict with all the edited lines around it | The first line decides, unless it is equal |
 
-The search for a line of which each side has deleted another copy keeps its distance of 8,192 characters. It runs only if the smaller side has deleted a line break.
+The search for a line of which each side has deleted another copy keeps its distance of 128 lines of the base, and at least 8,192 characters. It runs only if the smaller side has deleted
+a line break, or all the text of a line.
 
 ## Results
 
@@ -38,6 +39,19 @@ One run of 1,000 forks took 10 ms for the first 20 and 48 ms for the last 20, wi
 after 157 s of CPU time. **The target of twice the tenth fork is missed**, at 4.8 times. One splice takes 13.8M instructions after 10 forks of one base, and at most 29.8M after 80.
 
 `cdg-bench git-merges` gives the same counts as before: no wrong file, and extra conflicts in 6 of git/git's 5,051 clean files, 0 of rust-lang/cargo's 521 and 0 of psf/requests' 413.
+
+## Comparison with the long windows
+
+A model that did not write the change ran equal merges through `cdg rpc` of both builds. The results above precede its fix.
+
+| Input | Result |
+| --- | --- |
+| 25 merges in which each side deletes another copy of a line | **22 dropped the line without a conflict, where the old build had listed one.** The search covered 8,192 characters instead of 128 lines of the base, and needed a deleted line break. All 25 are conflicts again. |
+| 19,800 merges with moved, repeated and very long lines | 22 results that git does not give had become clean, where the old build had a conflict. Of the 10 that were read, none lost, revived or doubled an edit. |
+| 2,200 histories of four branches, with staggered forks and crossed merges | 29 lose a conflict. In the 8 that were read, one side inserted and deleted a line, and another side inserted an equal one. That line stays, as in git. The old build listed it only after some merge had deleted a duplicate in the file. |
+
+About 1 in 150 of those 19,800 merges has become a conflict, against 1 in 2,000 between two runs of the old build. Where one side replaces over 1,536 characters by one splice, or a line is very long,
+the sides can differ within the excerpt although they are equal beyond it. The conflict then has both copies of the change.
 
 ## What is still slow
 

@@ -594,3 +594,50 @@ fn each_name_of_a_collision_fits_a_file_system() {
         assert_eq!(texts, expected);
     }
 }
+
+/// Both branches insert one line, `line_count` lines of `line_length` characters apart, and merge. Each then changes
+/// another copy by `replacement`, a number of deleted characters and a text. `main` also inserts `inserted_count` lines.
+fn list_conflicts_of_crossed_deletions(
+    (line_count, line_length): (usize, usize),
+    replacement: (u64, &str),
+    inserted_count: usize,
+) -> Vec<Conflict> {
+    const LINE: &str = "import os\n";
+    let build_lines = |numbers: std::ops::Range<usize>| {
+        String::from_iter(numbers.map(|number| format!("{number:->0$}\n", line_length - 1)))
+    };
+    let mut fixture = Fixture::with_fork(&build_lines(0..line_count + 10));
+    let [first, second] = [5, 5 + line_count].map(|line| (line * line_length) as u64);
+    fixture.edit_branch("main", &[(first, 0, LINE)]);
+    fixture.edit_branch("fork", &[(second, 0, LINE)]);
+    assert_eq!(fixture.merge_into("main", "fork"), []);
+    assert_eq!(fixture.merge_into("fork", "main"), []);
+    let (delete_count, text) = replacement;
+    fixture.edit_branch("fork", &[(second + LINE.len() as u64, delete_count, text)]);
+    if inserted_count > 0 {
+        let offset = first + (LINE.len() + 3 * line_length) as u64;
+        fixture.edit_branch(
+            "main",
+            &[(offset, 0, &build_lines(1000..1000 + inserted_count))],
+        );
+    }
+    fixture.edit_branch("main", &[(first, delete_count, text)]);
+    fixture.merge_into("main", "fork")
+}
+
+#[test]
+fn deleting_a_different_copy_of_a_line_in_each_side_is_a_conflict() {
+    for distance in [(10, 10), (120, 10), (120, 100), (6, 3000)] {
+        for replacement in [(10, ""), (9, ""), (9, "pass")] {
+            for inserted_count in [0, 1000] {
+                let conflicts =
+                    list_conflicts_of_crossed_deletions(distance, replacement, inserted_count);
+                assert_eq!(
+                    conflicts.len(),
+                    2,
+                    "{distance:?} {replacement:?} {inserted_count}"
+                );
+            }
+        }
+    }
+}

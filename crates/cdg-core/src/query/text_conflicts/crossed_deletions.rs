@@ -7,11 +7,12 @@ use cdg_delta::split_at_scalar;
 use cdg_graph::{Clock, DeltaId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::excerpts::{MergedText, compute_visible_range};
+use super::excerpts::{Excerpt, MergedText, Replacement, compute_visible_range};
 use super::windows::MAX_DISTANCE;
 use crate::Result;
 use crate::index::Index;
 use crate::query::join_ranges;
+use crate::query::lines::Lines;
 use crate::query::merge_sides::are_concurrent;
 
 /// For each line, the offset and the insertion of each deleted copy.
@@ -27,8 +28,29 @@ fn intersect_ranges(first: &[Range<u32>], second: &[Range<u32>]) -> Vec<Range<u3
     parts.collect()
 }
 
+/// Lists the sorted ranges of `excerpts` at which the ancestor `ancestor_index` has a line break, or all the text of a
+/// line, that the merged text lacks.
+pub(super) fn list_line_deletions(excerpts: &[Excerpt], ancestor_index: usize) -> Vec<Range<u32>> {
+    let mut ranges = Vec::new();
+    for excerpt in excerpts {
+        let lines = Lines::with_start(&excerpt.text, excerpt.range.start);
+        let is_blank = |range| lines.get_text(range).chars().all(char::is_whitespace);
+        for Replacement { range, text } in &excerpt.replacements[ancestor_index] {
+            let is_whole_line = || {
+                is_blank(lines.get_start(lines.find_line(range.start))..range.start)
+                    && is_blank(range.end..lines.get_start(lines.find_line(range.end) + 1))
+            };
+            if text.contains('\n') || (!text.is_empty() && is_whole_line()) {
+                ranges.push(range.clone());
+            }
+        }
+    }
+    join_ranges(&mut ranges);
+    ranges
+}
+
 impl MergedText<'_> {
-    /// Lists the lines in `ranges` that `side` shows, and the other side has deleted with a line break.
+    /// Lists the lines of the text in `ranges` that `side` shows, and the other side has deleted.
     fn list_deleted_lines(&mut self, side: Clock, ranges: &[Range<u32>]) -> Result<DeletedLines> {
         let (graph, mut parts) = (self.graph, Vec::new());
         for range in ranges {
@@ -45,44 +67,38 @@ impl MergedText<'_> {
         }
         let content = (self.weave).read_content(parts.iter().map(|(.., range)| range.clone()))?;
         let (mut remaining_text, mut lines) = (&content[..], DeletedLines::default());
-        let split_text = |text: &mut &'_ str, parts: &[(u32, DeltaId, Range<u32>)]| {
-            let length = parts.iter().map(|(.., range)| range.len()).sum();
-            let (first, rest) = split_at_scalar(text, length).expect("the content has every part");
-            *text = rest;
-            first.to_owned()
-        };
-        for gap in parts.chunk_by(|left, right| left.0 == right.0) {
-            let gap_text = split_text(&mut remaining_text, gap);
-            if !gap_text.contains('\n') {
-                continue;
-            }
-            let mut remaining_text = &gap_text[..];
-            for group in gap.chunk_by(|left, right| left.1.actor == right.1.actor) {
-                let text = split_text(&mut remaining_text, group);
-                for line in text.lines().filter(|line| !line.trim().is_empty()) {
-                    (lines.entry(line.into()).or_default()).push((group[0].0, group[0].1));
-                }
+        for group in
+            parts.chunk_by(|left, right| (left.0, left.1.actor) == (right.0, right.1.actor))
+        {
+            let length = group.iter().map(|(.., range)| range.len()).sum();
+            let (text, rest) =
+                split_at_scalar(remaining_text, length).expect("the content has every part");
+            remaining_text = rest;
+            for line in text.lines().filter(|line| !line.trim().is_empty()) {
+                (lines.entry(line.into()).or_default()).push((group[0].0, group[0].1));
             }
         }
         Ok(lines)
     }
 
-    /// Lists the sorted offsets of such copies. `changes` are those of the first of `sides`, and a second copy is
-    /// at most [`MAX_DISTANCE`] from one of them. With `is_balanced`, the second side has not many more edits.
+    /// Lists the sorted offsets of such copies. `changes` are those of the first side, and `deletions` those of them that
+    /// delete lines. A second copy is in the [`Self::find_context`] of `changes`. With `is_balanced`, the second side has
+    /// not many more edits.
     pub(super) fn find_crossed_deletions(
         &mut self,
         index: &Index,
-        [first_side, second_side]: [Clock; 2],
-        changes: &[Range<u32>],
+        [base, first_side, second_side]: [Clock; 3],
+        [changes, deletions]: [&[Range<u32>]; 2],
         is_balanced: bool,
     ) -> Result<Vec<u32>> {
-        let first_lines = self.list_deleted_lines(second_side, changes)?;
+        let first_lines = self.list_deleted_lines(second_side, deletions)?;
         if first_lines.is_empty() {
             return Ok(Vec::new());
         }
-        let mut ranges = Vec::from_iter(changes.iter().map(|change| {
-            change.start.saturating_sub(MAX_DISTANCE)..self.length.min(change.end + MAX_DISTANCE)
-        }));
+        let groups = changes.chunk_by(|left, right| right.start - left.end <= 2 * MAX_DISTANCE);
+        let ranges =
+            groups.map(|group| self.find_context(base, group[0].start..group[group.len() - 1].end));
+        let mut ranges = ranges.collect::<Result<Vec<_>>>()?;
         join_ranges(&mut ranges);
         let edited_ranges = match is_balanced {
             true => intersect_ranges(&ranges, &self.list_edited_ranges(first_side)?),

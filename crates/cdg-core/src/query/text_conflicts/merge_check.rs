@@ -10,6 +10,7 @@ use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::character_map::CharacterMap;
+use super::crossed_deletions::list_line_deletions;
 use super::duplicates::{Insertions, find_duplicates, remove_duplicates};
 use super::edit_map::EditMap;
 use super::excerpts::{
@@ -185,17 +186,13 @@ impl FileChecker<'_> {
         let (mut windows, mut excerpts) = self.text.read_windows(&changes, ancestors)?;
         // The larger side shows what the smaller one has deleted.
         let larger_index = 1 + usize::from(larger == self.sides.source);
-        let mut deletions = excerpts
-            .iter()
-            .flat_map(|excerpt| &excerpt.replacements[larger_index]);
-        if deletions.any(|deletion| deletion.text.contains('\n')) {
-            self.crossings = (self.text).find_crossed_deletions(
-                self.index,
-                [smaller, larger],
-                &changes,
-                is_balanced,
-            )?;
-        }
+        let deletions = list_line_deletions(&excerpts, larger_index);
+        self.crossings = (self.text).find_crossed_deletions(
+            self.index,
+            [self.base, smaller, larger],
+            [&changes, &deletions],
+            is_balanced,
+        )?;
         if !self.crossings.is_empty() {
             changes.extend(self.crossings.iter().map(|&offset| offset..offset));
             join_ranges(&mut changes);

@@ -190,6 +190,24 @@ impl MergedText<'_> {
         Ok(start..end)
     }
 
+    /// Extends `range` on each side by at least [`MAX_DISTANCE`] characters and [`CONTEXT_LINE_COUNT`] lines of `base`.
+    /// It reads only visible text.
+    pub(super) fn find_context(&mut self, base: Clock, range: Range<u32>) -> Result<Range<u32>> {
+        let (Range { mut start, mut end }, mut line_counts) = (range.clone(), [0; 2]);
+        while start > 0 && line_counts[0] <= CONTEXT_LINE_COUNT {
+            let block = start.saturating_sub(MAX_DISTANCE.max(range.start - start))..start;
+            start = block.start;
+            line_counts[0] += self.list_common_starts(base, block)?.len();
+        }
+        while end < self.length && line_counts[1] <= CONTEXT_LINE_COUNT {
+            let block =
+                end..(self.length).min(end.saturating_add(MAX_DISTANCE.max(end - range.end)));
+            end = block.end;
+            line_counts[1] += self.list_common_starts(base, block)?.len();
+        }
+        Ok(start..end)
+    }
+
     /// Returns the windows of `changes` in `excerpt`. If it is too short for a change, that one's margin grows.
     fn find_windows(
         &mut self,
