@@ -89,7 +89,9 @@ fn histories_that_once_violated_the_ledger_keep_every_edit() {
 #[test]
 #[should_panic(expected = "violate the ledger")]
 fn the_known_rare_histories_keep_every_edit() {
-    let mut seeds = vec![7293475, 9022052, 9099967, 9100304, 10020408];
+    let mut seeds = vec![
+        7293475, 8264590, 11008534, 12016547, 12024844, 12039043, 12059708, 12153996,
+    ];
     seeds.retain(|&seed| run_history(&History::generate(seed)).is_err());
     assert!(seeds.is_empty(), "the seeds {seeds:?} violate the ledger");
 }

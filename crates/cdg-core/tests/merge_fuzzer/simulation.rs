@@ -255,9 +255,6 @@ impl Simulation {
                     is_file_removal: new.files.len() < old.files.len(),
                 },
                 [old_count, count] if count < old_count && old.count_files(&word[..1]) > 1 => {
-                    if old.list_files_with(word).count() == 1 {
-                        (self.ledger).add_word_event(word, WordEvent::DeleteRepetition);
-                    }
                     // The remaining copy may be in a file whose removal is still undecided.
                     match new.is_in_conflict(&Deviation::Revived(word.into()))
                         && new.files.len() < old.files.len()

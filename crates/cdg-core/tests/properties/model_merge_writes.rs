@@ -182,6 +182,23 @@ impl Version<'_> {
                 pairs.extend(copies[0].1.iter().map(|&id| (offset..offset, [id, other])));
             }
         }
+        // A revival that git has concurrently deleted, and a deletion of another copy, if no copy is visible.
+        let get_root = |index: usize| roots[index].1.unwrap_or(roots[index].0);
+        for (index, character) in file.characters.iter().enumerate() {
+            for revival in character.list_revivals() {
+                let copies = (file.characters.iter().enumerate())
+                    .filter(|&(other, _)| get_root(other) == get_root(index))
+                    .map(|(_, copy)| &copy.deleters);
+                if (character.deleters.iter())
+                    .all(|&id| self.are_concurrent(revival, id) && self.is_git_write(id))
+                    && copies.clone().all(|deleters| !deleters.is_empty())
+                {
+                    let offset = get_offset(index);
+                    let others = copies.flatten().filter(|&&id| !self.is_git_write(id));
+                    pairs.extend(others.map(|&id| (offset..offset, [revival, id])));
+                }
+            }
+        }
         // For visible text that a merge has copied or revived, or a user has restored: its last delta, whether
         // that is a merge's, its first root, and the root to which deletions apply.
         let describe_copy = |character: &Character, (own, original): (Root, Option<Root>)| {

@@ -210,10 +210,12 @@ impl<S: Source> BaseFinder<'_, S> {
                             !graph.is_ancestor(change, step) && graph.is_ancestor(change, id)
                         })
                     };
+                    // Git returns only to a version that is an ancestor of its write.
+                    let is_reachable = |step| graph.is_ancestor(step, id) && !precedes_merge(step);
                     let current_history = Vec::from_iter(
                         history[skipped_count..]
                             .iter()
-                            .filter(|(_, _, step)| !step.is_some_and(precedes_merge)),
+                            .filter(|(_, _, step)| step.is_none_or(is_reachable)),
                     );
                     if let Some((_, earlier_base, _)) = current_history
                         .iter()

@@ -23,8 +23,8 @@ use crate::{Conflict, ConflictKind, Document, Result, Source, Unit};
 #[derive(Default)]
 pub(in crate::query) struct Doubts {
     pub lines: LineEvidence,
-    /// If the sides show different files, the lines that a user has deleted only in the source, without their line breaks.
-    pub source_deletions: FxHashSet<String>,
+    /// If the sides show different files, the lines that a user has deleted in only one side, without their line breaks.
+    pub user_deletions: FxHashSet<String>,
     /// Whether the base has several tips.
     pub has_union_base: bool,
     /// Whether the base has a conflict of the file tree, or competing modes.
@@ -37,12 +37,12 @@ pub(in crate::query) struct Doubts {
 
 impl Doubts {
     /// The base has lost the lines that git has deleted in the source. If a user has deleted one of them too, in
-    /// a file without their origins, nothing shows that the target's version of it is no insertion.
+    /// a file without their origins, nothing shows that the other side's version of it is no insertion.
     pub(super) fn add_base_doubts(&mut self, [common_text, base_text]: [&str; 2]) {
-        if !self.source_deletions.is_empty() {
+        if !self.user_deletions.is_empty() {
             let base_lines = FxHashSet::from_iter(base_text.lines());
             self.is_file_doubtful |= (common_text.lines())
-                .any(|line| !base_lines.contains(line) && self.source_deletions.contains(line));
+                .any(|line| !base_lines.contains(line) && self.user_deletions.contains(line));
         }
     }
 }
@@ -160,7 +160,8 @@ impl<S: Source> Document<S> {
             self.index_side(files, source, [sides[1], sides[0]])?,
         ];
         if target != source {
-            (doubts.source_deletions).extend(indexes[1].1.deleted_text.lines().map(String::from));
+            let lines = (indexes.iter()).flat_map(|(_, index)| index.deleted_text.lines());
+            doubts.user_deletions.extend(lines.map(String::from));
         }
         for (side, (text, index)) in indexes.iter().enumerate() {
             let (lines, other) = (Lines::new(text), &indexes[1 - side].1);

@@ -316,6 +316,7 @@ impl<S: Source> WritePlanner<'_, S> {
         let is_undecided = merge.is_undecided()
             || merge.doubts.is_existence_doubtful
             || self.is_recreated(merge, file)
+            || self.has_unseen_conflict(file, side)
             || self.is_kept_deliberately(file, side);
         if merge.base == merge.sides[side] && !is_undecided {
             self.remove_file(file, None, false);
@@ -440,6 +441,20 @@ impl<S: Source> WritePlanner<'_, S> {
     fn is_kept_deliberately(&self, file: FileId, side: usize) -> bool {
         let clocks = self.sides.get_clocks(side);
         self.document.index.is_kept_deliberately(file, clocks)
+    }
+
+    /// Returns whether `side` lists an `edit_remove` conflict of `file` with a delta that the other side lacks.
+    fn has_unseen_conflict(&self, file: FileId, side: usize) -> bool {
+        let ([clock, other_clock], state) =
+            (self.sides.get_clocks(side), self.get_union_state(file));
+        let (finder, graph) = (
+            self.document.create_finder(clock, None),
+            &self.document.index.graph,
+        );
+        finder.list_file_conflicts(&state).any(|conflict| {
+            conflict.kind == ConflictKind::EditRemove
+                && (conflict.deltas.iter()).any(|&id| !graph.includes(other_clock, id))
+        })
     }
 
     /// Returns whether a user has removed the file of the base, and then created `file`.

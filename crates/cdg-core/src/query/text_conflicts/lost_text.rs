@@ -10,7 +10,7 @@ use cdg_graph::{Clock, DeltaId};
 use cdg_text::{Fragment, Weave};
 use rustc_hash::FxHashMap;
 
-use super::later_edits::list_edits;
+use super::later_edits::{list_edits, list_revivals};
 use crate::Result;
 use crate::index::{FileRecord, Index};
 use crate::query::characters::visit_indexed_fragments;
@@ -111,6 +111,48 @@ pub(super) fn list_lost_copies(
         pairs.map(|pair| (copies[0].offset, pair))
     });
     Ok(pairs.collect())
+}
+
+/// Lists the offsets of text that a merge has revived while git concurrently replaced it by a copy, if no copy is
+/// visible. Each has the revival, and a concurrent deletion of that copy, which may have been meant for a duplicate.
+pub(super) fn list_lost_revivals(
+    index: &Index,
+    weave: &mut Weave,
+    clock: Clock,
+) -> Result<BTreeSet<(u32, [DeltaId; 2])>> {
+    let (graph, mut revivals) = (&index.graph, FxHashMap::<_, Vec<_>>::default());
+    visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
+        for revival in list_revivals(&fragment).filter(|_| !fragment.deleters.is_empty()) {
+            let is_by_git = |id| are_concurrent(graph, [revival, id]) && index.is_git_write(id);
+            for (distance, root) in list_roots(index, &fragment, first_index) {
+                if list_edits(&fragment, distance).1.all(is_by_git) {
+                    revivals
+                        .entry(root)
+                        .or_default()
+                        .push((fragment.offset, revival));
+                }
+            }
+        }
+    })?;
+    let mut deletions = Vec::new();
+    if !revivals.is_empty() {
+        visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
+            for (distance, root) in list_roots(index, &fragment, first_index) {
+                if fragment.deleters.is_empty() {
+                    revivals.remove(&root);
+                } else if revivals.contains_key(&root) {
+                    deletions.extend(list_edits(&fragment, distance).1.map(|id| (root, id)));
+                }
+            }
+        })?;
+    }
+    let pairs = deletions.into_iter().flat_map(|(root, deletion)| {
+        (revivals.get(&root).into_iter().flatten())
+            .map(move |&(offset, revival)| (offset, [revival, deletion]))
+    });
+    let mut pairs = BTreeSet::from_iter(pairs);
+    pairs.retain(|&(_, pair)| are_concurrent(graph, pair) && !index.is_git_write(pair[1]));
+    Ok(pairs)
 }
 
 /// Returns the sorted positions of the first copy of each such character of `file` at `clock`, and their text.

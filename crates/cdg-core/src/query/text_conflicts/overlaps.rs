@@ -7,7 +7,7 @@ use cdg_text::{Ancestor, Weave};
 use rustc_hash::FxHashMap;
 
 use super::edit_map::EditMap;
-use super::lost_text::list_lost_copies;
+use super::lost_text::{list_lost_copies, list_lost_revivals};
 use super::overlap_finder::{CheckedMerge, Keystrokes, Overlap, OverlapFinder};
 use super::side_texts::read_ancestor_texts;
 use crate::cache::ChunkPart;
@@ -146,6 +146,7 @@ impl FileReader<'_> {
             deletions.map(move |(range, deletion)| (range, [copy, deletion]))
         });
         let lost_copies = list_lost_copies(index, (record, self.get_weave()), clock)?.into_iter();
+        let lost_copies = lost_copies.chain(list_lost_revivals(index, self.get_weave(), clock)?);
         pairs.extend(lost_copies.map(|(offset, pair)| (offset..offset, pair)));
         pairs.extend(roots.list_double_copies(&index.graph));
         pairs.extend(matches.filter(|(_, pair)| are_concurrent(&index.graph, *pair)));
