@@ -4,6 +4,7 @@
 //! '0' !epoch            the start of an epoch; the value is its nonce
 //! '0' !epoch 'T' name   a mark: keys of that thread have changed
 //! '0' !epoch 'P' bytes  a mark: keys with that prefix have changed
+//! '0' !0                the feed term: the Raft term of the last leader that wrote an epoch
 //! ```
 //!
 //! `epoch` is the log index of its first write, big-endian. It is inverted, so a scan begins with the newest.
@@ -12,6 +13,9 @@
 //!
 //! Invariant: each write from the start of an epoch on has a mark in that epoch or a later one, in its own
 //! batch or an earlier one. A cursor is valid only in a history that has its nonce.
+//!
+//! A leader of an earlier build writes no marks. Its writes have a later term than the feed term, and until the
+//! next leader marks all keys, readers must not use the feed: see [`read_feed_term`].
 
 use std::ops::Range;
 
@@ -65,6 +69,24 @@ pub fn is_feed_key(key: &[u8]) -> bool {
 
 fn build_epoch_key(epoch: u64) -> Vec<u8> {
     [FEED_KEYS.start, &(!epoch).to_be_bytes()].concat()
+}
+
+/// Returns the feed term, or 0. The feed is complete only if no write of the shard has a later term.
+pub fn read_feed_term(reader: &mut dyn ShardReader, shard: ShardId) -> Result<u64, ReadError> {
+    let value = reader.get(shard, &build_epoch_key(0))?;
+    Ok((value.and_then(|value| value[..].try_into().ok())).map_or(0, u64::from_le_bytes))
+}
+
+/// Adds the feed term to `batch`. Unless the feed is complete, `batch` also needs [`mark_all_keys`].
+pub fn write_feed_term(term: u64, batch: &mut WriteBatch) {
+    batch.put(build_epoch_key(0), term.to_le_bytes().to_vec());
+}
+
+/// Adds to `batch` a mark for all keys, which only the cursors before `next_epoch` see.
+pub fn mark_all_keys(next_epoch: u64, batch: &mut WriteBatch) {
+    let mut key = build_epoch_key(next_epoch - 1);
+    KeyGroup::Prefix(&[]).encode(&mut key);
+    batch.put(key, Vec::new());
 }
 
 impl FeedCursor {

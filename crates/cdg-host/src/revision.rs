@@ -103,7 +103,7 @@ pub struct RevisionPage {
     /// The revision is `None` for a deleted thread.
     pub threads: Vec<(String, Option<ThreadRevision>)>,
     pub next_start: Option<Vec<u8>>,
-    /// The page is empty, because the shard's history lacks [`RevisionRequest::since`].
+    /// The page is empty, because the shard's history lacks [`RevisionRequest::since`], or marks since then.
     pub has_invalid_cursor: bool,
 }
 
@@ -141,6 +141,11 @@ impl RevisionRequest {
                         return false;
                     }
                     Some(FeedEntry::Mark(KeyGroup::Thread(name))) => name,
+                    Some(FeedEntry::Mark(KeyGroup::Prefix([]))) => {
+                        page.has_invalid_cursor = true;
+                        threads.clear();
+                        return false;
+                    }
                     None if self.since.is_none() && !value.is_empty() => &key[prefix.len()..],
                     _ => return true,
                 };

@@ -479,7 +479,8 @@ impl Engine {
     }
 
     fn propose_batch(&mut self, shard: ShardId, mut batch: WriteBatch, proposer: Proposer) {
-        self.feed.add_keys(&self.replication, shard, &mut batch);
+        self.feed
+            .add_keys(&self.replication, &mut self.store, shard, &mut batch);
         let result = self.replication.propose(shard, batch.encode());
         self.pending[shard as usize].proposals.push_back(Proposal {
             index: result.unwrap_or(u64::MAX),
@@ -545,7 +546,7 @@ impl Engine {
         self.routes
             .update_leader(&self.replication, shard, &mut self.host);
         self.host.handle_leadership_lost(shard);
-        self.feed.end_epoch(shard);
+        self.feed.handle_leadership_lost(shard);
         let PendingOperations { proposals, reads } = mem::take(&mut self.pending[shard as usize]);
         let refusal = match self.routes.get_leader_address(&self.replication, shard) {
             Some(address) => Refusal::Redirect { address },

@@ -5,6 +5,8 @@ mod cluster;
 use std::ops::Range;
 
 use bytes::Bytes;
+use cdg_host::RevisionRequest;
+use cdg_host::feed::{FeedCursor, read_feed_term};
 use cdg_host::store::{ShardReader, WriteBatch};
 use cdg_node::{NodeError, NodeId, ShardRequest, ShardResponse};
 use cdg_storage::{Disk, SimulatedDisk, StorageError};
@@ -415,4 +417,55 @@ fn an_acknowledged_erasure_is_pending_until_every_disk_has_applied_it() {
     cluster.wait_until("the isolated node cannot rule out an erasure", |cluster| {
         !is_erased(cluster)
     });
+}
+
+/// Returns whether the leader's change feed is complete, and whether `cursor` can be used.
+fn check_feed(cluster: &mut Cluster, cursor: FeedCursor) -> (bool, bool) {
+    let node = cluster.get_node(cluster.find_leader().unwrap());
+    let reader = &mut node.create_reader(SHARD);
+    let (since, start) = (Some(cursor), Vec::new());
+    let page = (RevisionRequest { since, start }).read_page(reader, SHARD, 100);
+    let write_term = node.get_replication().get_last_write_term(SHARD);
+    (
+        read_feed_term(reader, SHARD).unwrap() >= write_term,
+        !page.unwrap().has_invalid_cursor,
+    )
+}
+
+fn read_feed_head(cluster: &mut Cluster) -> FeedCursor {
+    let node = cluster.get_node(cluster.find_leader().unwrap());
+    let head = FeedCursor::read_head(&mut node.create_reader(SHARD), SHARD);
+    head.unwrap().unwrap()
+}
+
+#[test]
+fn a_leader_without_marks_invalidates_the_earlier_feed_cursors() {
+    let restart_leader = |cluster: &mut Cluster| {
+        cluster.start_node(cluster.find_leader().unwrap()).unwrap();
+        cluster.wait_until_healthy();
+    };
+    for node_count in [1, 3] {
+        let cluster = &mut start_with_entries(node_count, 1);
+        let cursor = read_feed_head(cluster);
+        restart_leader(cluster);
+        write_entries(cluster, 1..2);
+        assert_eq!(check_feed(cluster, cursor), (true, true));
+
+        // A direct proposal has no marks, like that of an earlier build.
+        restart_leader(cluster);
+        cluster.wait_until("the leader accepts the proposal", |cluster| {
+            let leader = cluster.get_node(cluster.find_leader().unwrap());
+            (leader.get_replication())
+                .propose(SHARD, create_batch(2).encode())
+                .is_ok()
+        });
+        wait_for_entries(cluster, 3);
+        assert!(!check_feed(cluster, cursor).0);
+        restart_leader(cluster);
+        assert!(!check_feed(cluster, cursor).0);
+        write_entries(cluster, 3..4);
+        assert_eq!(check_feed(cluster, cursor), (true, false));
+        let cursor = read_feed_head(cluster);
+        assert_eq!(check_feed(cluster, cursor), (true, true));
+    }
 }

@@ -154,6 +154,12 @@ impl Inbox {
         }
     }
 
+    /// Whether the change feed had a mark for every write of `shard`, at all times since `feed_term` was read.
+    pub async fn is_feed_complete(&self, shard: ShardId, feed_term: u64) -> bool {
+        let term = self.call_node(move |node| node.get_replication().get_last_write_term(shard));
+        term.await.is_ok_and(|term| term <= feed_term)
+    }
+
     /// Reads or writes a shard that this node leads; otherwise returns a redirect.
     pub async fn execute_request(&self, request: ShardRequest) -> Result<ShardResponse, Refusal> {
         let (reply, result) = oneshot::channel();

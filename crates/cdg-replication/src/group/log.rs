@@ -24,6 +24,8 @@ const MIN_ENTRY_CAPACITY: usize = 64;
 pub(crate) struct ReplicaLog {
     /// Position of the entry before the first one in `entries`; zero for a replica without data.
     base: LogPosition,
+    /// No payload up to `base` has a later term.
+    base_write_term: u64,
     entries: VecDeque<Entry>,
     memory_bytes: usize,
     /// Replica sets in `entries` that are not known to be committed, in log order.
@@ -42,6 +44,7 @@ impl ReplicaLog {
     pub fn new(base: LogPosition, history: History) -> Self {
         Self {
             base,
+            base_write_term: base.term,
             histories: vec![(0, history)],
             ..Self::default()
         }
@@ -49,6 +52,12 @@ impl ReplicaLog {
 
     pub fn get_last_position(&self) -> LogPosition {
         self.entries.back().map_or(self.base, LogPosition::from)
+    }
+
+    /// No payload of this log, including its dropped prefix, has a later term.
+    pub(super) fn get_last_write_term(&self) -> u64 {
+        let last_write = self.entries.iter().rfind(|entry| !entry.data.is_empty());
+        last_write.map_or(self.base_write_term, |entry| entry.term)
     }
 
     pub(super) fn get_base(&self) -> LogPosition {
@@ -90,6 +99,9 @@ impl ReplicaLog {
         while let Some(entry) = self.entries.pop_front_if(|first| first.index <= index) {
             self.memory_bytes -= get_memory_bytes(&entry);
             self.base = LogPosition::from(&entry);
+            if !entry.data.is_empty() {
+                self.base_write_term = entry.term;
+            }
         }
         if self.entries.is_empty() {
             self.entries.shrink_to(MIN_ENTRY_CAPACITY);

@@ -335,6 +335,12 @@ impl Group {
         LogPosition { term, index }
     }
 
+    pub fn get_last_write_term(&self) -> u64 {
+        let log = &self.raft.raft_log;
+        let last_write = (log.unstable_entries().iter()).rfind(|entry| !entry.data.is_empty());
+        last_write.map_or_else(|| log.store.get_last_write_term(), |entry| entry.term)
+    }
+
     pub fn get_last_position(&self) -> LogPosition {
         self.get_position(self.raft.raft_log.last_index())
     }

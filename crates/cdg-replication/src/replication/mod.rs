@@ -327,6 +327,17 @@ impl Replication {
         self.groups[shard as usize].is_readable()
     }
 
+    /// On the leader of `shard`, this is the term of its proposals.
+    pub fn get_last_term(&self, shard: ShardId) -> u64 {
+        self.groups[shard as usize].get_last_position().term
+    }
+
+    /// No payload that this node has applied or logged for `shard` has a later term. After a restart or a
+    /// transfer, the result may exceed the term of the last payload.
+    pub fn get_last_write_term(&self, shard: ShardId) -> u64 {
+        self.groups[shard as usize].get_last_write_term()
+    }
+
     pub fn get_last_index(&self, shard: ShardId) -> u64 {
         self.groups[shard as usize].get_last_position().index
     }

@@ -31,6 +31,8 @@ const MAX_KNOWN_SPAN_COUNT: usize = 4096;
 const EQUAL: u8 = 0;
 const DIFFERENT: u8 = 1;
 const PARTS: u8 = 2;
+/// Like [`PARTS`], from a change feed that has a mark for every write. An earlier build never sends it.
+const FEED_PARTS: u8 = 3;
 
 /// Reads one page of a key range from the shard's leader, after a quorum confirmed its leadership.
 #[derive(Default, Serialize, Deserialize)]
@@ -120,7 +122,7 @@ pub(crate) struct ScanPage {
 }
 
 impl ScanPage {
-    /// `page` must have been read without an end key.
+    /// `page` must have been read without an end key. With `request.is_feed`, the feed must be complete.
     pub fn new(mut page: cdg_node::Page, request: &ScanRequest) -> Self {
         if let Some(end) = &request.end {
             let end_index = page.entries.partition_point(|(key, _)| key < end);
@@ -140,7 +142,10 @@ impl ScanPage {
                 vec![EQUAL]
             }
             KnownContent::Page(_) => vec![DIFFERENT],
-            KnownContent::Spans(hashes) => encode_parts(&entries, hashes),
+            KnownContent::Spans(hashes) => {
+                let tag = if request.is_feed { FEED_PARTS } else { PARTS };
+                encode_parts(tag, &entries, hashes)
+            }
         };
         Self {
             next_key: page.next_key.map(Vec::from),
@@ -152,6 +157,10 @@ impl ScanPage {
         self.content[..] == [EQUAL]
     }
 
+    pub fn is_from_complete_feed(&self) -> bool {
+        self.content.starts_with(&[FEED_PARTS])
+    }
+
     pub fn get_content_bytes(&self) -> usize {
         self.content.len()
     }
@@ -160,7 +169,7 @@ impl ScanPage {
     pub fn decode_entries(&self, known: &WriteBatch) -> Result<WriteBatch, DecodeError> {
         let known_spans = Vec::from_iter(split_spans(known));
         let (mut reader, mut entries) = (Reader::new(&self.content), WriteBatch::default());
-        if reader.read_u8()? != PARTS {
+        if !matches!(reader.read_u8()?, PARTS | FEED_PARTS) {
             return Err(DecodeError::Invalid("scan response without entries"));
         }
         while !reader.is_empty() {
@@ -193,9 +202,9 @@ impl ScanPage {
     }
 }
 
-fn encode_parts(entries: &WriteBatch, known_hashes: &[u8]) -> Vec<u8> {
+fn encode_parts(tag: u8, entries: &WriteBatch, known_hashes: &[u8]) -> Vec<u8> {
     let codes: HashMap<&[u8], u64> = known_hashes.chunks(SPAN_HASH_BYTES).zip(1..).collect();
-    let mut output = vec![PARTS];
+    let mut output = vec![tag];
     for mut span in split_spans(entries) {
         // A log grows at the end of its last span.
         let known = (1..).zip(list_prefix_hashes(&span));
@@ -271,7 +280,7 @@ mod tests {
         };
         let page = ScanPage {
             next_key: None,
-            content: encode_parts(&current, &hashes).into(),
+            content: encode_parts(PARTS, &current, &hashes).into(),
         };
         assert!(page.decode_entries(&known).unwrap() == current);
         let new_bytes = current.encode().len() - known.encode().len();

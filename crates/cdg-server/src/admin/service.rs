@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cdg_host::feed::read_feed_term;
 use cdg_host::store::WriteBatch;
 use cdg_node::{NodeId, ShardRequest, ShardResponse};
 use cdg_wire::{ALL_PROJECTS, AccessRole, Identity, Refusal, Version};
@@ -259,7 +260,7 @@ impl AdminService {
             .map(drop)
     }
 
-    async fn scan_shard(&self, request: ScanRequest) -> Result<ScanPage, Refusal> {
+    async fn scan_shard(&self, mut request: ScanRequest) -> Result<ScanPage, Refusal> {
         if request.restore_id.is_some_and(|id| id != self.restore_id) {
             return Err(create_retry_refusal(
                 "the node belongs to another restore of the cluster",
@@ -273,8 +274,14 @@ impl AdminService {
             // After a failure, the reader's cursor is the previous epoch, which only repeats marks.
             drop(tokio::time::timeout(EPOCH_TIMEOUT, write).await);
         }
+        let (shard, mut feed_term) = (request.shard, None);
+        if request.is_feed {
+            // After a failure, the scan names the cause, or the response has no complete feed.
+            let read = (self.inbox).read_shard(shard, move |reader| read_feed_term(reader, shard));
+            feed_term = read.await.ok();
+        }
         let scan = ShardRequest::Scan {
-            shard: request.shard,
+            shard,
             start: request.start.clone().into(),
             end: (request.end.clone().filter(|_| request.is_feed)).map(Bytes::from),
             max_bytes: request
@@ -284,6 +291,10 @@ impl AdminService {
         };
         let response = self.inbox.execute_request(scan).await?;
         request.check_backup_version(self.inbox.call_node(|node| node.get_version()).await?)?;
+        request.is_feed = match feed_term {
+            Some(term) => self.inbox.is_feed_complete(shard, term).await,
+            None => false,
+        };
         match response {
             ShardResponse::Page(page) => Ok(ScanPage::new(page, &request)),
             ShardResponse::Written => unreachable!("a scan is answered with a page"),

@@ -94,7 +94,7 @@ impl<'a> ShardChanges<'a> {
     }
 
     /// Applies the marks since the cursor, and returns the newest epoch. The cursor ends if the shard's history
-    /// lacks it or `required_cursor`.
+    /// lacks it or `required_cursor`, or if the leader does not confirm that its feed is complete.
     async fn read_marks(
         &mut self,
         starts_epoch: bool,
@@ -117,6 +117,10 @@ impl<'a> ShardChanges<'a> {
                 ..ScanRequest::default()
             };
             let page = self.scanner.scan_shard(request).await;
+            if !page.is_from_complete_feed() {
+                head = None;
+                break;
+            }
             let entries =
                 (page.decode_entries(&WriteBatch::default())).map_err(create_decode_error)?;
             for (key, value) in list_entries(&entries) {

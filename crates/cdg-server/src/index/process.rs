@@ -8,8 +8,8 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cdg_host::feed::FeedCursor;
-use cdg_host::{RevisionRequest, read_log_page};
+use cdg_host::feed::{FeedCursor, read_feed_term};
+use cdg_host::{RevisionPage, RevisionRequest, read_log_page};
 use cdg_index::{Answer, Query, Scope, ShardState, WorkerInput, WorkerOutput};
 use cdg_node::ThreadChanges;
 use cdg_replication::Condition;
@@ -285,11 +285,21 @@ impl WorkerProcess {
         match read {
             WorkerRead::Logs(positions) => self.send_log_pages(inbox, positions).await,
             WorkerRead::Revisions(shard, request) => {
-                let page = inbox.read_shard(shard, move |reader| {
-                    request.read_page(reader, shard, PAGE_THREAD_COUNT)
+                let has_cursor = request.since.is_some();
+                let read = inbox.read_shard(shard, move |reader| {
+                    let page = request.read_page(reader, shard, PAGE_THREAD_COUNT)?;
+                    Ok((page, read_feed_term(reader, shard)?))
                 });
-                self.send_input(WorkerInput::RevisionPage(page.await.ok()))
-                    .await
+                let page = match read.await {
+                    Ok((_, term)) if has_cursor && !inbox.is_feed_complete(shard, term).await => {
+                        Some(RevisionPage {
+                            has_invalid_cursor: true,
+                            ..Default::default()
+                        })
+                    }
+                    result => result.ok().map(|(page, _)| page),
+                };
+                self.send_input(WorkerInput::RevisionPage(page)).await
             }
         }
     }

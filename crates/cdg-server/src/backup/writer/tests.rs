@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use cdg_host::feed::{FeedCursor, FeedEpoch};
+use cdg_host::feed::{FeedCursor, FeedEpoch, mark_all_keys};
 use cdg_node::Page;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -484,4 +484,28 @@ fn writes_that_a_rolled_back_disk_has_lost_leave_the_next_generation() {
     write_generation(&mut scan_shard, &Repository::new(directory.path()), 1).unwrap();
     let mut shard = old_disk.unwrap();
     assert!(shard.back_up(directory.path(), 0.0).1 == shard.get_content());
+}
+
+#[test]
+fn writes_of_a_leader_without_marks_reach_the_next_generation() {
+    for is_still_leader in [true, false] {
+        let (directory, mut shard) = (tempfile::tempdir().unwrap(), FeedShard::new(0));
+        shard.back_up(directory.path(), 0.0);
+        let keys = (0..THREAD_COUNT).flat_map(build_counter_keys);
+        (shard.model).extend(keys.map(|key| (key, Bytes::from("unmarked"))));
+        let generation = if is_still_leader {
+            let mut scan_shard = |mut request: ScanRequest| {
+                request.is_feed = false;
+                Ok(scan_model(&shard.model, &request))
+            };
+            write_generation(&mut scan_shard, &Repository::new(directory.path()), 1).unwrap()
+        } else {
+            let mut batch = WriteBatch::default();
+            mark_all_keys(shard.write_count + 1, &mut batch);
+            shard.write_batch(batch);
+            shard.back_up(directory.path(), 0.0).0
+        }
+        .generation;
+        assert!(restore_model(directory.path(), generation).unwrap() == shard.get_content());
+    }
 }
