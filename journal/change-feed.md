@@ -69,10 +69,39 @@ A model that did not write the feed tested it on real processes.
 | Nodes and backups of 0.1, 0.2, 0.3 and 0.3.1, continued in the same backup directory; a rolled-back disk of a sole node | Equal, and restored whole |
 | 12 flipped bits in a directory of 429 MiB | Three runs replaced 4 pages each. One run with `--verify-all` replaced 12. |
 | `killed_index_worker_keeps_no_erased_text` | No erased text was found, and no prompt was missing. |
-| Leaders of 9555b9f6 between two backups | **A message was missing.** That build has version 4 but writes no marks, and no release is like it. A cluster that returned to it after a backup, or that had one during a rolling upgrade from it, needs one run with `--verify-all`. |
+| Leaders of 9555b9f6 between two backups | **A message was missing.** That build has version 4 but writes no marks, and no release is like it. [Fixed](#leaders-without-marks). |
 
 The simulator's restores rightly promise no feed keys, because backups omit them and `NodeBuilder` drops them. The random test that replaced the index's listing test
 did not check that an equal or grown thread keeps its records, so `a_catalog_pass_erases_only_what_was_redacted_deleted_or_rolled_back` restores that check.
+
+## Leaders without marks
+
+The cluster version does not prove that a leader writes marks, because 9555b9f6 has version 4 and no feed. The invariant is now checked: a reader trusts the feed for an
+interval only if every leader in it wrote marks.
+
+| Option, compared on paper | Outcome |
+| --- | --- |
+| Each batch stores the last log index that the feed covers | It adds a write to each upload. |
+| Each leader writes an epoch when it is elected, and terms must form a chain | It writes to idle shards at each election, and also on full disks. |
+| Delete the feed at a gap | A range deletion starts an erasure. A mark for all keys has the same effect on readers. |
+| **Each leader stores its term with its first write, and compares the stored one with the term of the log's last payload** | Chosen. It costs one read and one key for each leadership. |
+
+The gap mark alone is not enough, because the old build may still lead, or the new one may not have written yet. So the node also compares the two terms for each read of the feed,
+and confirms the result with a response tag that the old build never sends. A feed without a term counts as a gap, so the next backup also repairs an earlier omission.
+
+Checkpoints do not store the term of the last payload, so a restarted or transferred replica uses the term of its base. An idle shard can then have a false gap, which costs
+a full comparison. How often that happens in a large cluster was not measured.
+
+One run on three nodes, with the real binary of 9555b9f6 and 10 new messages in each step:
+
+| Backup | Missing messages before; after | Pages read after, of 32 |
+| --- | --- | --- |
+| After a rollback of all nodes and their return | 8; 0 | 32 |
+| While two nodes run the old build | 18; 0 | 32 |
+| While all run it | 28; 0 | 32 |
+| Without changes, also after a rolling restart | | 1 to 2 |
+
+The index uses the same two checks. `a_leader_without_marks_invalidates_the_earlier_feed_cursors` covers its cursor, but it was not searched after a run of the old binary.
 
 ## What stands in the way
 
