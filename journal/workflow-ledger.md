@@ -282,6 +282,25 @@ The machine had a load of 60 to 165, so about 800 seeds ran, on five builds. **T
 | 16024 | Lost | A copy took a git change for present, although one of its unchanged files lacked it, and chose a base after that change |
 | 15017 | Left the branch | The owner's move of a filtered file was a discard before it had heard of its guests |
 | 15727 | Lost | The ledger ignored a hold whose first path was no text file |
-| 15680 | Not linked | It passed two runs on later builds, and is not diagnosed |
-| 15751 | Resurrected | As 14046, which now passes: the ledger reads a watcher's conflicts before each action. Here the revival seems to arrive during the action, so this seed **still fails** on most runs. |
-| 17044 | Not linked | Fails on about half of its runs, also on earlier builds. **Not diagnosed.** |
+| 15680 | Not linked | It passed 11 runs on later builds, and is not diagnosed |
+| 15751 | Resurrected | An error of the ledger, like 14046. A new fork showed a conflict that the watcher had downloaded but not yet written, and its edit resolved that. The ledger now reads a fork's conflicts too, and 6 of 6 runs pass. |
+| 17044 | Not linked | [A move beside a held change](bugs/shared_move_beside_hold_loses_prompt.md). With the fix, 6 of 6 runs pass. |
+| 17086 | Doubled | [Half of an edited rename is held](bugs/edited_rename_is_held_in_half.md), which is open, so this seed **still fails** |
+
+### Review of the changed tests
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+| --- | --- |
+| `has_early_removal` | A true twin of `git clean`, with a visible outcome. It was too wide: it ended the check for every checkout, for the rest of the seed. It now excludes the owner, and each guest once that has stayed on `main` after the owner's first sync. It still covers removals that are no discard, such as a move. |
+| Four deleted allowances; `is_renamed` only for committed lines | Stricter |
+| Hold patches filtered by file; a watcher's conflicts | Corrections. Each applies the old rule to what the user saw. |
+| The gate's `rules.rs` case, and `a_committed_replacement_of_an_own_line_reaches_the_owner` | Accepted. The old inputs are twins of a discard and are now asserted to be held; new inputs assert the sharing. The cost is a hold after `sed -i` replaces all words of an own uncommitted block. |
+| The stash with redacted text | Stricter: it also checks a fragment and a copy |
+| The script for seed 11151 | Accepted. It asserts the conflict, where the old test only expected the failure. |
+| Setups in `holds.rs`, `renames.rs`, `guessed_bases.rs` and `duplicates.rs` | Accepted: no assertion changed. The first two accept any hold of the owner, so they would miss a needless one. |
+
+An owner's own deletions before its first download after a guest joined were run in 28 variants. Deleting a part of a block or committed text, editing a line and renaming
+reached the guest. Removing a whole uncommitted block or file gave a hold after `cdg sync`, a hook or a watcher, and made the guest leave after `cdg status`.
+A reader's git checkout leaves at each such removal. The guest is told how to return, and the owner is told nothing.

@@ -173,8 +173,13 @@ impl Recorder<'_> {
             }
             let texts = (updates.iter().chain(&held))
                 .filter_map(|update| Some((update.old.as_ref()?.0.as_str(), update.get_texts().1)));
-            let (changed_texts, mut hunk_lists) = (texts.collect(), Vec::new());
+            let (mut changed_texts, mut hunk_lists) = (FxHashMap::from_iter(texts), Vec::new());
             for update in updates.iter() {
+                // The held part of this file's save has its moved lines too, but is no second copy of them.
+                let saved_text = update.old.as_ref().and_then(|(path, _)| {
+                    let text = changed_texts.insert(path, update.get_texts().1)?;
+                    Some((path.as_str(), text))
+                });
                 let pasted = update.list_paths().find_map(|path| pasted_lines.get(path));
                 let predecessor = group.find_predecessor(finder, state, update)?;
                 hunk_lists.push(group.find_hunks(
@@ -185,6 +190,7 @@ impl Recorder<'_> {
                     &changed_texts,
                     &renames,
                 )?);
+                changed_texts.extend(saved_text);
             }
             for (update, hunks) in updates.iter_mut().zip(hunk_lists) {
                 update.hunks = Some(hunks);

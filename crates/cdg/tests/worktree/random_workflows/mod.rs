@@ -16,7 +16,7 @@ mod holds;
 mod ledger;
 mod reductions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -92,6 +92,8 @@ struct Workflow {
     /// Whether the owner has removed a line before it had heard of a guest, which git may have done.
     /// `None` until its first sync.
     has_early_removal: Option<bool>,
+    /// The checkouts that such a removal cannot move: the owner, and those that have received it on `main`.
+    settled_indexes: BTreeSet<usize>,
     log: Vec<String>,
 }
 
@@ -147,6 +149,7 @@ impl Workflow {
             is_git_enabled: false,
             may_git_have_written: false,
             has_early_removal: None,
+            settled_indexes: BTreeSet::from([0]),
             log: Vec::new(),
         }
     }
@@ -171,7 +174,7 @@ impl Workflow {
                 let (action, _) = ACTIONS
                     .choose_weighted(&mut self.random, |(_, weight)| *weight)
                     .unwrap();
-                self.read_watched_conflicts(index);
+                self.read_watched_conflicts(index, &self.checkouts[index].clone());
                 action(self, index);
             }
         }
@@ -189,12 +192,13 @@ impl Workflow {
     }
 
     /// A watcher shows conflicts without a sync, and the next action in its checkout may resolve them.
-    fn read_watched_conflicts(&mut self, index: usize) {
+    /// `directory` is checkout `index`, or a new fork of it.
+    fn read_watched_conflicts(&mut self, index: usize, directory: &Checkout) {
         if (self.watcher.as_ref()).is_some_and(|(watched_index, _)| *watched_index == index) {
-            let status = self.checkouts[index].run_json("status");
+            let status = directory.run_json("status");
             let paths = status["conflicted_paths"].as_array().unwrap().iter();
             let paths = Vec::from_iter(paths.map(|path| path.as_str().unwrap()));
-            let files = read_files(&self.checkouts[index]);
+            let files = read_files(directory);
             (self.ledger).note_conflicts(&files, &paths, &self.expectations[index]);
         }
     }
@@ -255,12 +259,15 @@ impl Workflow {
         let result = self.checkouts[index].run_json("sync");
         let has_early_removal =
             (self.has_early_removal).unwrap_or(!self.expectations[0].removed_lines.is_empty());
+        let may_leave = has_early_removal && !self.settled_indexes.contains(&index);
         assert!(
-            self.may_git_have_written || has_early_removal || result["branch"] == "main",
+            self.may_git_have_written || may_leave || result["branch"] == "main",
             "left the branch without a git command: {result}"
         );
         if index == 0 {
             self.has_early_removal = Some(has_early_removal);
+        } else if self.has_early_removal.is_some() && result["branch"] == "main" {
+            self.settled_indexes.insert(index);
         }
         let holds = result["holds"].as_array().unwrap().iter();
         let holds = Vec::from_iter(holds.map(|hold| format!("{} {}", hold["id"], hold["paths"])));
@@ -294,6 +301,8 @@ impl Workflow {
         let name = format!("fork-{}", self.log.len());
         self.log_step(index, format!("create {name}"));
         let fork = self.checkouts[index].create_fork(&name);
+        // A fork shows the downloaded changes that the watcher has not written yet.
+        self.read_watched_conflicts(index, &fork);
         let lines = self.run_calls(index, &fork, None);
         self.insert_line(index);
         self.log_step(index, format!("merge {name}"));

@@ -319,6 +319,25 @@ fn a_copy_holds_a_pending_edit_that_a_hook_has_scanned_before_a_later_write() {
 }
 
 #[test]
+fn a_shared_move_keeps_its_prompt_beside_a_held_change_of_its_file() {
+    let (_cluster, origin) = create_origin();
+    let [owner, guest] = create_pair(&origin, "beside");
+    guest.run_shell("seq 8 > list.txt; echo received >> list.txt");
+    sync_all(&[guest, owner.clone()]);
+    let (agent, line) = (
+        owner.start_agent("claude"),
+        "DISCOUNT = compute_discount(customer)",
+    );
+    agent.submit_prompt(PROMPT);
+    agent.run_edit("t1", "list.txt", "received", &format!("received\n{line}"));
+    owner.run_shell(&format!(
+        "sed -i -e '/DISCOUNT/d' -e '/^4$/d' -e '1i {line}' list.txt"
+    ));
+    assert_eq!(owner.list_held_paths(), ["list.txt"]);
+    assert_agent_line(&owner, "list.txt");
+}
+
+#[test]
 fn held_text_keeps_its_cause_in_a_copy() {
     let (_cluster, origin) = create_origin();
     let [_, guest] = create_pair(&origin, "cause");
