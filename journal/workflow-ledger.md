@@ -286,6 +286,7 @@ The machine had a load of 60 to 165, so about 800 seeds ran, on five builds. **T
 | 15751 | Resurrected | An error of the ledger, like 14046. A new fork showed a conflict that the watcher had downloaded but not yet written, and its edit resolved that. The ledger now reads a fork's conflicts too, and 6 of 6 runs pass. |
 | 17044 | Not linked | [A move beside a held change](bugs/shared_move_beside_hold_loses_prompt.md). With the fix, 6 of 6 runs pass. |
 | 17086 | Doubled | [Half of an edited rename is held](bugs/edited_rename_is_held_in_half.md), which is open, so this seed **still fails** |
+| 18039 | Not synced | [A stale blocked file](bugs/discarded_update_stays_blocked.md), in one run of five. Another 64 seeds from 18000 passed. |
 
 ### Review of the changed tests
 

@@ -1,7 +1,7 @@
 """An edit of a redacted secret that git has restored is quarantined, if it keeps 8 of its bytes.
 
-With `scanned`, a scan precedes the edit. With `moved`, the edited file is renamed too. With `staged`,
-only git's index has it. --control replaces the whole secret, which is recorded at once.
+With `scanned`, a scan precedes the edit. With `moved`, the edited file is renamed too. With
+`staged`, only git's index has it. --control replaces the whole secret, which is recorded at once.
 """
 
 # /// cases

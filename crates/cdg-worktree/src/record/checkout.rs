@@ -371,12 +371,13 @@ impl Recorder<'_> {
         Ok(result.is_some() || self.state.pending_checkout.is_some())
     }
 
-    /// Lists the files that the last checkout could not update.
+    /// Lists the files that the last checkout could not update, and that still await an update.
     pub fn list_blocked_files(&self) -> Result<Vec<BlockedFile>> {
         let result: Option<CheckoutResult> = self.capture.get_database().get_value(RESULT_KEY)?;
-        Ok(result
-            .map(|result| result.blocked_files)
-            .unwrap_or_default())
+        let mut files = result.map_or(Vec::new(), |result| result.blocked_files);
+        // A blocked file keeps its own base until it is written, or git discards its update.
+        files.retain(|file| self.state.path_bases.contains_key(&file.path));
+        Ok(files)
     }
 
     fn write_files(

@@ -338,6 +338,18 @@ fn a_shared_move_keeps_its_prompt_beside_a_held_change_of_its_file() {
 }
 
 #[test]
+fn a_file_is_no_longer_blocked_after_a_reset_discards_its_update() {
+    let (_cluster, origin) = create_origin();
+    let [owner, guest] = create_pair(&origin, "blocked");
+    owner.run_steps("echo second >> notes.txt; cdg sync");
+    guest.run_shell(&format!("{BINARY} sync 3>> notes.txt || true"));
+    let list_blocked_files = || guest.run_json("status")["blocked_files"].take();
+    assert_eq!(list_blocked_files()[0]["path"], "notes.txt");
+    guest.run_steps("git reset -q --hard; cdg sync");
+    assert_eq!(list_blocked_files(), json!([]));
+}
+
+#[test]
 fn held_text_keeps_its_cause_in_a_copy() {
     let (_cluster, origin) = create_origin();
     let [_, guest] = create_pair(&origin, "cause");
