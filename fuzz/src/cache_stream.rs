@@ -11,8 +11,10 @@ use cdg_wire::cache_frame::{CacheDecoder, CacheFrame};
 
 use crate::{join_parts, split_parts};
 
-/// Less than three blocks of the seeds, so that they cause evictions.
-const MAX_STORED_BYTES: usize = 100;
+/// The cache counts this much for each block, beside its ciphertext.
+const BLOCK_OVERHEAD_BYTES: usize = 256;
+/// Two blocks of the seeds, so that they cause evictions.
+const MAX_STORED_BYTES: usize = 2 * (BLOCK_BYTES + BLOCK_OVERHEAD_BYTES);
 const BLOCK_BYTES: usize = 40;
 
 mod operation {
@@ -35,6 +37,8 @@ struct Driver {
     cache: Cache,
     connections: BTreeMap<ConnectionId, Connection>,
     clock_ms: u64,
+    /// The newest block stays even if it exceeds [`MAX_STORED_BYTES`] by itself.
+    max_stored_bytes: usize,
 }
 
 fn get_address(last_byte: u8) -> SocketAddr {
@@ -82,7 +86,7 @@ impl Driver {
                 CacheOutput::Wake { .. } => {}
             }
         }
-        assert!(self.cache.get_metrics().stored_bytes <= MAX_STORED_BYTES as u64);
+        assert!(self.cache.get_metrics().stored_bytes <= self.max_stored_bytes as u64);
     }
 
     fn receive_bytes(&mut self, id: ConnectionId, mut bytes: &[u8]) {
@@ -93,6 +97,10 @@ impl Driver {
                     check_round_trip(&frame);
                     if let CacheFrame::Get { id, .. } = frame {
                         connection.requested_ids.insert(id);
+                    }
+                    if let CacheFrame::Block(block) = &frame {
+                        let byte_count = block.get_ciphertext().len() + BLOCK_OVERHEAD_BYTES;
+                        self.max_stored_bytes = self.max_stored_bytes.max(byte_count);
                     }
                     self.cache.handle_frame(id, frame);
                 }
@@ -124,6 +132,7 @@ pub fn check_input(input: &[u8]) {
         config,
         connections: BTreeMap::new(),
         clock_ms: 0,
+        max_stored_bytes: MAX_STORED_BYTES,
     };
     for part in split_parts(input) {
         if let [selector, bytes @ ..] = &part[..] {
