@@ -7,3 +7,4 @@
 - Fix: A voter without a leader drops its forced voters once it has reached its floor and all voters run; this equals a restart with the marker. A learner whose log proposes it as one of two voters may campaign, and the other one follows it after a report of that proposal. Floors, the log comparison and quorums are unchanged.
 - Rejected: The first rule alone fixes the seed, but deadlocks once both logs hold the proposed set. Following a learner only by the proposal in the follower's own log deadlocks too: the model found a run in which the excluded voter holds the proposal and the follower has lost it.
 - Test: `tools/cdg-sim/tests/scenarios/demotion.rs::group_elects_a_leader_after_one_or_two_interrupted_forced_recoveries` reboots the learner after each round of packets, and replaces the replay of the seed. It fails without either rule, as do the model's mutations `voter-keeps-forced-voters` and `proposed-voter-cannot-lead`.
+- Runs: The simulator passed 3,000 seeds from 237046442560877. With `--ignore-electability`, the model's `force-demoted` is complete for two campaigns, in 31,851,293 states. With the new check, `force-demoted` and `force-witness` are complete for one campaign, and random walks of 10,000,000 steps with four campaigns found nothing in them, in `force-move` or in `everything`.
