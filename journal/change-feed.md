@@ -101,7 +101,8 @@ One run on three nodes, with the real binary of 9555b9f6 and 10 new messages in 
 | While all run it | 28; 0 | 32 |
 | Without changes, also after a rolling restart | | 1 to 2 |
 
-The index uses the same two checks. `a_leader_without_marks_invalidates_the_earlier_feed_cursors` covers its cursor, but it was not searched after a run of the old binary.
+The index uses the same two checks. `a_leader_without_marks_invalidates_the_earlier_feed_cursors` covers its cursor. After a rollback of a sole node to the old binary, a search
+found every prompt, but it also did without the fix, so no run has shown an omission in the index.
 
 ## What stands in the way
 
