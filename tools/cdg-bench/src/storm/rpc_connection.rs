@@ -125,8 +125,8 @@ impl RpcConnection {
             return self.read_result();
         }
         self.start += prefix.len();
-        let mut has_member = self.input[self.start] != b'}';
-        self.start += usize::from(!has_member);
+        let mut has_member = self.read_byte()? != b'}';
+        self.start -= usize::from(has_member);
         while has_member {
             let (path, _colon, text) =
                 (self.read_string()?, self.read_byte()?, self.read_string()?);
@@ -144,5 +144,24 @@ impl Drop for RpcConnection {
         // Both calls fail only if the process has been reaped.
         self.child.kill().ok();
         self.child.wait().ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_may_end_at_the_start_of_the_files() {
+        for (members, expected_count) in [("", 0), (r#""a":"x","b":"y""#, 2)] {
+            let script = format!(r#"read request; echo '{members}}}}}}}'"#);
+            let mut connection =
+                RpcConnection::start(Command::new("sh").args(["-c", &script])).unwrap();
+            connection.input = br#"{"result":{"version":[],"files":{"#.to_vec();
+            let mut file_count = 0;
+            let result = connection.visit_files(|_, _| file_count += 1).unwrap();
+            assert_eq!(result, json!({"version": [], "files": {}}));
+            assert_eq!(file_count, expected_count);
+        }
     }
 }
