@@ -4,7 +4,7 @@ The command's slow link delays the fingerprint.
 """
 
 # /// cases
-# default = { duration_s = 5, failure = 'got \[.*[1-9]', intermittent = true }
+# default = { duration_s = 5 }
 # ///
 
 import time

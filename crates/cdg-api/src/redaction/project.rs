@@ -128,22 +128,31 @@ impl Redactor<'_> {
         let local_ranges = self.blob_ranges.iter().filter(|_| self.request.is_dry_run);
         let mut covered_blobs = BTreeSet::from_iter(local_ranges.map(|range| range.blob));
         let mut are_threads_searched = true;
-        let receive_report = |thread: ThreadReport| {
-            let ranges = thread.blob_ranges.iter().chain(&thread.reused_blob_ranges);
-            covered_blobs.extend(ranges.map(|range| range.blob));
-            are_threads_searched &= thread.is_searched();
-            report.add_thread(thread);
-        };
-        let result = self.connect_client().and_then(|mut client| {
+        let mut run_search = |blob_ranges, on_start: &mut dyn FnMut()| -> Result<()> {
             Ok(search_project(
-                &mut client,
+                &mut self.connect_client()?,
                 &Search::new(project, text, self.request.is_dry_run),
                 &searched_threads,
-                self.blob_ranges.clone(),
-                || fingerprint_result = Some(set_fingerprint()),
-                receive_report,
+                blob_ranges,
+                on_start,
+                |thread| {
+                    let ranges = thread.blob_ranges.iter().chain(&thread.reused_blob_ranges);
+                    covered_blobs.extend(ranges.map(|range| range.blob));
+                    are_threads_searched &= thread.is_searched();
+                    report.add_thread(thread);
+                },
             )?)
+        };
+        let mut result = run_search(self.blob_ranges.clone(), &mut || {
+            fingerprint_result = Some(set_fingerprint())
         });
+        // The first search starts before the fingerprint, so an upload in between is neither searched
+        // nor checked by the host. A search that starts after it covers those uploads and new threads.
+        // It gets no `blob_ranges`, because each thread that shares them would get a duplicate redaction.
+        if result.is_ok() && !self.request.is_dry_run && matches!(fingerprint_result, Some(Ok(())))
+        {
+            result = run_search(BTreeSet::new(), &mut || ());
+        }
         let fingerprint_result = fingerprint_result.unwrap_or_else(set_fingerprint);
         let has_fingerprint = fingerprint_result.is_ok();
         if let Err(error) = fingerprint_result {
