@@ -1,9 +1,9 @@
-//! Checks who wrote the text that a revert removes. The merge compares only contents, so it takes text
+//! Checks who wrote the text or binary file that a revert removes. The merge compares only contents, so it takes text
 //! that was removed and then written again for that of the reverted message.
 
 use cdg_client::Document;
-use cdg_core::{BlameSpan, Unit};
-use cdg_delta::Role;
+use cdg_core::{BlameSpan, FileEntry, Unit};
+use cdg_delta::{Operation, Role};
 use cdg_graph::DeltaId;
 
 use super::{FileEdit, REVERT_TEXT_PREFIX};
@@ -12,18 +12,89 @@ use crate::error::Result;
 use crate::file_update::FileUpdate;
 use crate::git_records::IMPORT_AUTHOR;
 
-/// Returns whether another call wrote `span` after or beside `edits`. Text that git or a revert has
-/// brought back has lost its cause, so it is not foreign.
-fn is_foreign_span(document: &mut Document, span: &BlameSpan, edits: &[FileEdit]) -> Result<bool> {
+/// Returns whether another call, or a write that no call explains, made `delta` after or beside `edits`.
+/// Content that git or a cdg command has brought back has lost its cause, so it is not foreign.
+fn is_foreign_write(document: &mut Document, delta: DeltaId, edits: &[FileEdit]) -> Result<bool> {
+    let header = document.get_run_structure(delta)?;
     let graph = document.get_graph();
-    let is_known = edits.iter().any(|edit| {
-        span.message == edit.message
-            || (span.origin).is_some_and(|origin| origin.message == edit.message)
-            || graph.is_ancestor(span.delta, edit.last_delta)
-    });
+    let is_known = (edits.iter())
+        .any(|edit| header.cause == edit.message || graph.is_ancestor(delta, edit.last_delta));
     Ok(!is_known
-        && *document.get_run_structure(span.delta)?.author != *IMPORT_AUTHOR
-        && document.get_message(span.message)?.role != Role::System)
+        && *header.author != *IMPORT_AUTHOR
+        && !matches!(
+            document.get_run(header.cause)?.header.operation,
+            Operation::Message {
+                role: Role::System,
+                external_id: None
+            }
+        ))
+}
+
+fn is_foreign_span(document: &mut Document, span: &BlameSpan, edits: &[FileEdit]) -> Result<bool> {
+    let has_known_origin =
+        (span.origin).is_some_and(|origin| edits.iter().any(|edit| origin.message == edit.message));
+    Ok(!has_known_origin && is_foreign_write(document, span.delta, edits)?)
+}
+
+/// Returns the message that `message` has undone, if it is a revert.
+fn find_reverted_message(document: &mut Document, message: DeltaId) -> Result<Option<DeltaId>> {
+    let message = document.get_message(message)?;
+    let text =
+        (message.text.strip_prefix(REVERT_TEXT_PREFIX)).filter(|_| message.role == Role::System);
+    Ok(text.and_then(|text| text.split(' ').next()?.parse().ok()))
+}
+
+/// Returns the delta that wrote the content of the binary file `entry` of `version`. Content that a
+/// revert has restored belongs to the write that preceded the reverted message.
+fn find_blob_write(
+    document: &mut Document,
+    version: &[DeltaId],
+    entry: &FileEntry,
+) -> Result<Option<DeltaId>> {
+    let (mut version, mut entry) = (version.to_vec(), entry.clone());
+    'reverts: loop {
+        let writes = document.list_file_writes(&version, entry.file)?;
+        let Some(delta) = writes.blob.or(writes.creation) else {
+            return Ok(None);
+        };
+        let cause = document.get_run_structure(delta)?.cause;
+        let Some(reverted) = find_reverted_message(document, cause)?
+            .filter(|&reverted| document.get_graph().contains(reverted))
+        else {
+            return Ok(Some(delta));
+        };
+        for edit in document.list_message_edit_versions(&[delta], reverted)? {
+            let diffs = document
+                .list_changed_files(&edit.from, &edit.to)?
+                .into_iter();
+            let mut old_entries = diffs.filter_map(|diff| diff.old);
+            if let Some(old) =
+                old_entries.find(|old| old.file == entry.file || old.path == entry.path)
+            {
+                (version, entry) = (edit.from.to_vec(), old);
+                continue 'reverts;
+            }
+        }
+        return Ok(Some(delta));
+    }
+}
+
+/// Returns whether `update` replaces or removes foreign content of the binary file `entry` of `head`.
+pub fn replaces_foreign_blob(
+    document: &mut Document,
+    head: &[DeltaId],
+    entry: &FileEntry,
+    update: &FileUpdate,
+    edits: &[FileEdit],
+) -> Result<bool> {
+    let [old, new] = [&update.old, &update.new].map(|state| Some(&state.as_ref()?.1.bytes));
+    if !update.was_blob || old == new {
+        return Ok(false);
+    }
+    match find_blob_write(document, head, entry)? {
+        Some(delta) => is_foreign_write(document, delta, edits),
+        None => Ok(false),
+    }
 }
 
 /// Lists the messages that a revert in `head` has undone in `path`.
@@ -35,10 +106,7 @@ fn list_reverted_messages(
     let mut reverted = Vec::new();
     for (id, paths) in document.list_changed_paths(head, None)? {
         if paths.contains_key(path) {
-            let message = document.get_message(id)?;
-            let text = (message.text.strip_prefix(REVERT_TEXT_PREFIX))
-                .filter(|_| message.role == Role::System);
-            reverted.extend(text.and_then(|text| text.split(' ').next()?.parse::<DeltaId>().ok()));
+            reverted.extend(find_reverted_message(document, id)?);
         }
     }
     Ok(reverted)

@@ -16,7 +16,7 @@ use cdg_delta::{Certainty, FileId};
 use cdg_graph::{DeltaId, Frontier};
 use serde::Serialize;
 
-use self::authorship::list_foreign_lines;
+use self::authorship::{list_foreign_lines, replaces_foreign_blob};
 use self::text::revert_text;
 use crate::disk::content::FileContent;
 use crate::disk::{is_within_path, list_ancestors};
@@ -307,8 +307,12 @@ impl Worktree {
             let Some((path, _)) = &update.old else {
                 continue;
             };
+            if replaces_foreign_blob(document, &plan.head, by_path[&**path], update, edits)? {
+                let reason = "another call or a person has written this binary file";
+                RevertPlan::add_note(&mut plan.conflicts, path, None, reason);
+            }
             for line in list_foreign_lines(document, &plan.head, update, edits)? {
-                let reason = "another call has written this text";
+                let reason = "another call or a person has written this text";
                 RevertPlan::add_note(&mut plan.conflicts, path, Some(line), reason);
             }
         }

@@ -1,5 +1,6 @@
 //! Undoes one change of a text that has changed since.
 
+use std::iter::zip;
 use std::ops::Range;
 
 use cdg_diff::{Replacement, diff_text, diff_text_lines};
@@ -44,9 +45,47 @@ fn is_restored_already(
         && (has_gained(site) || restored.contains('\n') && blocks.any(has_gained))
 }
 
+/// Returns the line ending whose LF is at `offset` of `text`.
+fn get_line_ending(text: &str, offset: usize) -> &'static str {
+    match text[..offset].ends_with('\r') {
+        true => "\r\n",
+        false => "\n",
+    }
+}
+
+/// Returns the line ending of `text`, or `None` if it has none or both kinds.
+fn find_uniform_line_ending(text: &str) -> Option<&'static str> {
+    let mut endings = (text.match_indices('\n')).map(|(offset, _)| get_line_ending(text, offset));
+    let first = endings.next()?;
+    endings.all(|ending| ending == first).then_some(first)
+}
+
+/// Returns whether the line ending before or after `site` differs between `after` and `current`.
+fn has_converted_neighbor(after: &str, current: &str, site: &Replacement) -> bool {
+    let list_endings = |text: &str, range: &Range<usize>| {
+        let next = text[range.end..].find('\n').map(|index| range.end + index);
+        [text[..range.start].rfind('\n'), next].map(|offset| Some(get_line_ending(text, offset?)))
+    };
+    zip(
+        list_endings(after, &site.old),
+        list_endings(current, &site.new),
+    )
+    .any(|(old, new)| old.is_some() && new.is_some() && old != new)
+}
+
 /// Applies to `current` the inverse of the change from `before` to `after`. The error lists the lines
-/// of `current`, from 1, at which a later change overlaps it or has moved its text.
+/// of `current`, from 1, at which a later change overlaps it or has moved its text. A later conversion
+/// of all line endings also applies to the restored text.
 pub fn revert_text(before: &str, after: &str, current: &str) -> Result<RevertedText, Vec<usize>> {
+    match [before, after, current].map(find_uniform_line_ending) {
+        [Some(original), Some(old), Some(new)] if original == old && old != new => {
+            merge_inverse(&before.replace(old, new), &after.replace(old, new), current)
+        }
+        _ => merge_inverse(before, after, current),
+    }
+}
+
+fn merge_inverse(before: &str, after: &str, current: &str) -> Result<RevertedText, Vec<usize>> {
     let later_changes = diff_text(after, current);
     let later_blocks = diff_text_lines(after, current);
     let (mut result, mut conflict_lines, mut end) = (RevertedText::default(), Vec::new(), 0);
@@ -79,7 +118,9 @@ pub fn revert_text(before: &str, after: &str, current: &str) -> Result<RevertedT
             old: inverse.old,
         };
         let restored = &before[inverse.new];
-        if is_restored_already(after, current, &later_blocks, &site, restored) {
+        if is_restored_already(after, current, &later_blocks, &site, restored)
+            || restored.contains('\n') && has_converted_neighbor(after, current, &site)
+        {
             conflict_lines.push(find_line(start));
             continue;
         }
@@ -113,6 +154,21 @@ mod tests {
                 "a\nb\nc\nnew\n",
                 Err(vec![1]),
             ),
+        ] {
+            let result = revert_text(before, after, current).map(|reverted| reverted.text);
+            assert_eq!(result, expected.map(str::to_owned), "{current:?}");
+        }
+    }
+
+    #[test]
+    fn restored_lines_follow_a_later_conversion_of_line_endings() {
+        for (before, after, current, expected) in [
+            ("a\nb\nc\n", "a\nc\n", "a\r\nc\r\n", Ok("a\r\nb\r\nc\r\n")),
+            ("a\r\nb\r\nc", "a\r\nc", "z\na\nc", Ok("z\na\nb\nc")),
+            ("a\nc\n", "a\nb\nc\n", "a\r\nb\r\nc\r\n", Ok("a\r\nc\r\n")),
+            ("a\nb\nc\nd\n", "a\nc\nd\n", "a\r\nc\r\nd\n", Err(vec![2])),
+            ("a\nb\r\nc\n", "a\nc\n", "a\r\nc\r\n", Err(vec![2])),
+            ("a\nb\r\nc\n", "a\nc\n", "a\nc\nd\n", Ok("a\nb\r\nc\nd\n")),
         ] {
             let result = revert_text(before, after, current).map(|reverted| reverted.text);
             assert_eq!(result, expected.map(str::to_owned), "{current:?}");

@@ -1,5 +1,6 @@
 //! `cdg revert`, `cdg resume`, and the IDs of other threads.
 
+use rand::prelude::*;
 use serde_json::{Value, json};
 
 use crate::fixture::{Checkout, THREAD};
@@ -87,6 +88,184 @@ fn a_revert_keeps_equal_text_that_a_later_prompt_wrote() {
         checkout.run_cdg(&format!("revert {}", find_prompt(&checkout, text)));
     }
     assert_eq!(checkout.read_file("auth.py"), "import a\nrun()\n");
+}
+
+#[test]
+fn a_revert_keeps_equal_text_that_no_call_wrote() {
+    let checkout = run_prompts(&[
+        ("add", "pass\n", "pass\nimport b\n"),
+        ("remove", "import b\n", ""),
+    ]);
+    let text = "pass\nimport b\nimport c\n";
+    checkout.write_file("auth.py", text);
+    let output = checkout.run_steps(&format!("! cdg revert {}", find_prompt(&checkout, "add")));
+    assert!(output.contains("conflict: auth.py:2: another"), "{output}");
+    assert_eq!(checkout.read_file("auth.py"), text);
+}
+
+#[test]
+fn a_revert_keeps_an_equal_binary_file_of_a_later_write() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    let format_write = |suffix: &str| format!("printf '\\377{suffix}' > a.bin");
+    let read_content = || std::fs::read(checkout.root.join("a.bin")).ok();
+    let [create, remove, recreate, change, repeat, overwrite] = [
+        ("create", format_write("a")),
+        ("remove", "rm a.bin".to_owned()),
+        ("recreate", format_write("a")),
+        ("change", format_write("b")),
+        ("repeat", format_write("a")),
+        ("overwrite", format_write("c")),
+    ]
+    .map(|(prompt, command)| {
+        agent.submit_prompt(prompt);
+        agent.run_shell(prompt, &command);
+        find_prompt(&checkout, prompt)
+    });
+    let assert_conflict = |prompt: &str| {
+        let output = checkout.run_steps(&format!("! cdg revert {prompt}"));
+        assert!(output.contains("conflict: a.bin: another"), "{output}");
+        assert_eq!(read_content().unwrap(), b"\xffa");
+    };
+    checkout.run_cdg(&format!("revert {overwrite}"));
+    assert_conflict(&recreate);
+    checkout.run_steps(&format!("cdg revert {repeat}; cdg revert {change}"));
+    assert_conflict(&create);
+    checkout.run_steps(&format!("cdg revert {recreate}; cdg revert {remove}"));
+    checkout.run_cdg(&format!("revert {create}"));
+    assert_eq!(read_content(), None);
+}
+
+/// Returns a checkout whose prompt has created the binary file `a.bin`, and the ID of that prompt.
+fn create_binary_file_in_prompt() -> (Checkout, String) {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("create");
+    agent.run_shell("create", "printf '\\377a' > a.bin");
+    let prompt = find_prompt(&checkout, "create");
+    (checkout, prompt)
+}
+
+#[test]
+fn a_revert_keeps_an_equal_binary_file_that_no_call_wrote() {
+    let (checkout, prompt) = create_binary_file_in_prompt();
+    for content in [b"\xffb", b"\xffa"] {
+        checkout.write_file("a.bin", content);
+        checkout.run_cdg("status");
+    }
+    let output = checkout.run_steps(&format!("! cdg revert {prompt}"));
+    assert!(output.contains("conflict: a.bin: another"), "{output}");
+    assert_eq!(
+        std::fs::read(checkout.root.join("a.bin")).unwrap(),
+        b"\xffa"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the new file is held")]
+fn a_file_that_a_revert_removed_can_be_written_again() {
+    let (checkout, prompt) = create_binary_file_in_prompt();
+    checkout.run_cdg(&format!("revert {prompt}"));
+    checkout.write_file("a.bin", b"\xffa");
+    assert!(checkout.list_holds().is_empty(), "the new file is held");
+}
+
+/// Runs each of `commands` in its own prompt, and reverts the prompts at `reverted_indexes`. Then a
+/// revert of the first prompt must change no file.
+fn assert_first_revert_changes_nothing(commands: &[&str], reverted_indexes: &[usize]) {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    let prompts = Vec::from_iter(commands.iter().enumerate().map(|(index, command)| {
+        let prompt = format!("prompt{index}");
+        agent.submit_prompt(&prompt);
+        agent.run_shell(&prompt, command);
+        find_prompt(&checkout, &prompt)
+    }));
+    for &index in reverted_indexes {
+        checkout.run_cdg(&format!("revert {}", prompts[index]));
+    }
+    let expected = checkout.run_git("diff");
+    checkout.run_steps(&format!("cdg revert {} || true", prompts[0]));
+    assert_eq!(
+        checkout.run_git("diff"),
+        expected,
+        "the revert undid a later write"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the revert undid a later write")]
+fn a_revert_keeps_later_text_that_another_revert_restored() {
+    let remove = "sed -i /added/d tax.py";
+    let add_again = "printf 'added_a()\\nadded_b()\\n' >> tax.py";
+    assert_first_revert_changes_nothing(
+        &["echo 'added_a()' >> tax.py", remove, add_again, remove],
+        &[3],
+    );
+}
+
+#[test]
+#[should_panic(expected = "the revert undid a later write")]
+fn a_revert_keeps_an_equal_mode_of_a_later_prompt() {
+    assert_first_revert_changes_nothing(
+        &["chmod +x tax.py", "chmod -x tax.py", "chmod +x tax.py"],
+        &[],
+    );
+}
+
+#[test]
+#[should_panic(expected = "the revert undid a later write")]
+fn a_revert_keeps_an_equal_removal_of_a_later_prompt() {
+    assert_first_revert_changes_nothing(&["rm tax.py", "echo new > tax.py", "rm tax.py"], &[]);
+}
+
+#[test]
+fn random_histories_revert_latest_first_to_each_earlier_text() {
+    const LINES: [&str; 6] = [
+        "}\n",
+        "\n",
+        "return x;\n",
+        "f(a, b);\n",
+        "let v = g(1);\n",
+        "log(\"é\");\n",
+    ];
+    for seed in 0..12 {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let generate_lines = |random: &mut rand_chacha::ChaCha8Rng, line_count| {
+            Vec::from_iter((0..line_count).map(|_| *LINES.choose(random).unwrap()))
+        };
+        let mut lines = generate_lines(&mut random, 8);
+        let checkout = Checkout::create_repository();
+        checkout.write_file("a.txt", lines.concat());
+        checkout.commit_all();
+        checkout.init_thread();
+        let (agent, mut history) = (checkout.start_agent("claude"), Vec::new());
+        for prompt_index in 0..5 {
+            let (prompt, earlier_text) = (format!("prompt{prompt_index}"), lines.concat());
+            agent.submit_prompt(&prompt);
+            for call_index in 0..random.random_range(1..=2) {
+                for _ in 0..random.random_range(1..=3) {
+                    let start = random.random_range(0..=lines.len());
+                    let end = lines.len().min(start + random.random_range(0..2));
+                    let line_count = random.random_range(0..3);
+                    lines.splice(start..end, generate_lines(&mut random, line_count));
+                }
+                let input =
+                    json!({ "file_path": checkout.root.join("a.txt"), "content": lines.concat() });
+                (agent.with_call(&format!("{prompt}-{call_index}"), "Write", input))
+                    .run_call(|| checkout.write_file("a.txt", lines.concat()));
+            }
+            if lines.concat() != earlier_text {
+                history.push((find_prompt(&checkout, &prompt), earlier_text));
+            }
+        }
+        assert!(!history.is_empty(), "seed {seed} changes no text");
+        for (prompt, expected) in history.into_iter().rev() {
+            let output = checkout.run_steps(&format!("cdg revert {prompt} || echo failed"));
+            assert!(!output.contains("failed"), "seed {seed}: {output}");
+            assert_eq!(checkout.read_file("a.txt"), expected, "seed {seed}");
+        }
+    }
 }
 
 #[test]
