@@ -67,3 +67,76 @@ Replicas sent their caches 249 MB in all, the untimed deep thread included, and 
 With four caches paused halfway, rejoin took 6.7. With arrivals over a minute, a replica was ready 1.9 after it connected at the median, and 4.3 at p99.
 
 **What follows.** The machines are now busy, so each needs less to do: the merge that every replica repeats, and the pages that it touches.
+
+## With head views (0e4a1620)
+
+New machines, with slower links: raw TCP gave 700, 484 and 707 MB/s. Cached route, seed 31, one run with each node as the host. Caches start empty and unconnected;
+in the previous section they had carried the untimed deep thread. Every replica verified its files and its state hash.
+
+| | Host 1 | Host 2 | Host 3 | How the limit was counted |
+| --- | --- | --- | --- | --- |
+| **Rejoin, p99** | **7.6** | **11.2** | **6.6** | Release 0.3.1 took 36.6, 40.5 and 39.0 |
+| Limit | 2.3 | 2.6 | 2.3 | The host sends 186 MB to each follower at its raw rate, and the slowest machine then writes eight copies in 1.8 |
+| Acknowledged: half; 90%; last | 1.6; 2.6; 2.8 | 3.5; 6.4; 6.7 | 1.2; 2.1; 2.3 | Limit 0.5 to 0.8 |
+| Files parts stored | 2.9; 2.9; 3.0 | 6.8; 6.8; 7.0 | 2.5; 2.5; 2.7 | |
+| Ready | 5.4; 5.9; 6.6 | 8.0; 8.6; 8.8 | 4.6; 4.8; 5.3 | |
+| Rejoined | 5.6; 6.1; 7.8 | 10.4; 10.9; 11.2 | 6.0; 6.3; 6.6 | |
+| Long tail of rejoin | 1.7 | 0.3 | 0.3 | |
+| Upload request: typical; slowest 1% | 1.6; 2.7 | 3.5; 6.6 | 1.2; 2.2 | |
+| Message request: typical; slowest 1% | 0.01; 0.32 | 0.05; 1.11 | 0.01; 0.40 | |
+| Replicas: computing; disk, % of samples | 72.5; 3.5 | 38.5; 4.8 | 65.8; 6.3 | |
+| Waiting for the acknowledgement; files parts; message; transcripts | 12.0; 6.1; 0.0; 1.9 | 25.0; 20.2; 2.8; 7.4 | 6.0; 2.3; 0.5; 14.5 | |
+| Host: % of cores; MB/s sent | 46; 198 | 38; 114 | 37; 189 | Followers used 13 to 32% |
+| Replicas that had the view in time | 0 | 300 | 220 | |
+| Bytes that the chain carried, of 186 MB | 46 | 22 | 91 | |
+| Why the last were last | Two slower disks: 32% and 23% in disk wait | Waiting for the host, then disks: 12 to 14% | Slower cores or disks | |
+
+The direct route took 39.3, 41.5 and 35.6 against a limit of 30. In the third run, its replicas waited for transcripts for 58% of the time and for files parts for 17%.
+Ready was no better than in release 0.3.1: the last files parts arrived at 11 to 15, where their bytes need 5.9. The cause was not found.
+
+### Head views alone
+
+c91bd401 on the same machines, cached, alternating with `head_view_min_deltas = 0`, with the same host in each pair. Times are p99.
+
+| Host | Ready: without; with | Rejoin | Median CPU until ready | Replicas that had the view in time |
+| --- | --- | --- | --- | --- |
+| 1 | 7.3; 5.1 | 7.3; 7.9 | 3.8; 2.8 | 300 |
+| 2 | 7.7; 9.4 | 9.7; 10.8 | 3.8; 4.0 | 45 |
+| 3 | 6.3; 5.9 | 6.3; 5.9 | 3.4; 3.8 | 72 |
+
+**Head views have not shown a gain in rejoin, and one in ready only when they arrive in time.** A late view probably costs time, because a replica that expects one prepares less.
+They stay on because they save a second of CPU until ready when they do arrive. A first comparison on other machines was worthless: each run had its own thread name,
+and all three runs with views happened to get the node that lost 30 to 65% of its cores to the hypervisor.
+
+### Other runs
+
+Cached unless stated, p99. Each commit had its own machines, so rows of different commits do not compare.
+
+| Commit; raw TCP in GB/s | Case | Acknowledged | Ready | Rejoin |
+| --- | --- | --- | --- | --- |
+| ad630490; 2.18 | Two runs | 4.0, 2.5 | 6.8, 6.9 | 8.1, 8.3 |
+| | Direct | 1.8 | 8.4 | 25.9 |
+| | Unequal. The largest replica compressed its backlog for 9 s, which 71911232 removed | 4.8 | 15.0 | 15.0 |
+| 0afac22a; 2.33 | Four runs | 1.3, 1.3, 2.2, 2.8 | 6.3, 6.7, 6.5, 7.6 | 6.7, 7.3, 7.0, 7.8 |
+| c91bd401; 2.81 | A host that loses 30 to 65% of its cores, three runs | 12.0, 3.3, 4.2 | 17.2, 6.0, 6.9 | 20.2, 8.3, 9.4 |
+| | That host, and a follower paused after 5.4 s | 10.5 | 14.3 | 17.8 |
+| | Without views, on the other two hosts | 3.0, 2.6, 2.2 | 8.3, 8.6, 7.1 | 8.3, 14.7, 7.1 |
+| | Another host, killed after 5.2 s | 7.0 | 12.5 | 12.6 |
+
+Other threads' acknowledgement p99, by second, was 64 to 207 ms during a direct storm at cf3bd9c0, and 76 to 139 ms at ad630490. It was not measured during the uploads.
+
+### What stands in the way
+
+The best run is 2.9 times its limit.
+
+1. **The replicas' CPU.** From 1.6 s on, their machines were fully busy (0afac22a). A replica needs 3.3 to 3.9 s of one core, and 27% of a machine's CPU went to zeroing new
+   pages. Cores are 55 to 70% idle during the uploads, so the pages could be touched then; that is untried. So is a profile-guided build.
+2. **One host receives every upload.** Acknowledgements follow its link and cores: 1.3 s with the best host, and 12 s with the worst. The chain aborts after 12 to 49% of the
+   bytes, because a follower rejects an append or the commit index lags. A slow host keeps its shard. With the slowest host, release 0.3.1 acknowledged sooner (5.3) than the cached
+   route (6.6), perhaps because cached downloads get four times a busy host's budget.
+3. **Late views.** The mergers start at once, but their view missed most replicas in three of six runs on these machines.
+4. **Late arrivals keep merging.** With arrivals over a minute, a replica used up to 13 s of CPU (p99) before it had its transcripts, against 6.7 before head views, on other machines.
+
+## Question for more machines
+
+Does the cached route hold with 1,000 replicas of 15,000 deltas (target 8 s)? References and connections grow with the replicas, and all of them meet at the host. It needs 125 replica machines.

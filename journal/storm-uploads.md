@@ -105,3 +105,46 @@ The slowest acknowledgements fell from 4.4–8.2 s to 3.4–4.5 s, on other mach
 - After a follower was killed, one survivor was nearly idle from 34 s on, while the other served its last clients until 46 s.
   Downloads are not balanced again.
 - From a site without site nodes, the median acknowledgement took 0.38 s and the p99 8.4 s.
+
+## The published figures before caches
+
+300 replicas with 50,000 offline deltas each rejoin the deep thread: `cdg-bench storm --profile P --server ... --thread ... --range ...`.
+The setup is AMD EPYC virtual machines with 8 cores: three nodes with TLS, and 38 machines with one core for each replica. Their speeds differ
+by up to 2x, and their traffic passes through a tunnel that uses their cores. Raw TCP from the three nodes totalled 2.12 and 2.03 GB/s in
+two 4 s samples. Floors follow from the first, and the targets for rejoin and ready in the first table are scaled to it from 2.2 GB/s.
+
+Times are p99 in seconds, for ab978db. Every replica's files were verified in every run, and its state hash in each profile's first run.
+Version 0.1 ran on the same machines after those runs. It does not edit before it counts as rejoined.
+
+| Profile | Rejoin | Floor; target | Ready | Floor; target | Acknowledged; target | Replica MiB; target |
+| --- | --- | --- | --- | --- | --- | --- |
+| **`mixed`** | **28.4, 35.6, 36.3** | 25.7; 25.9 | 9.6, 11.6, 12.7 | 3.9; 4.7 | 3.4–4.5; 1.5 | 387–391 |
+| Through `cdg rpc` | 35.2 | | 13.5 | | 4.0 | 412; 400 |
+| Through `cdg watch` | 34.9 | | 26.2 | | 3.6 | 468 |
+| `keystroke` | 5.6, 6.0, 5.9 | 2.2; 3.1 | The same | 1.9; 2.6 | 0.42–0.67; 0.4 | 305–317; 200 |
+| `typing` | 4.6, 5.2, 5.4 | 2.0; 2.5 | The same | 1.9; 2.6 | 0.62–0.63; 0.4 | 312–319; 200 |
+| Version 0.1 | 3.5, 3.3, 3.3 | 1.9 | | | 0.35–0.43 | 243–245 |
+
+**Every target in the table is missed, and `typing` takes 1.5x as long as in version 0.1.** Rejoining `mixed` is bound by the network.
+Ready is bound by the uploads and the replica's CPU: 4.8 s at p50 on `mixed`, 3.0 s on `keystroke` and 2.1 s on `typing`. A replica merges fully
+before its first read; version 0.1 left that merge, about 2 s of CPU, to a later edit or snapshot. On other machines, version 0.1 took
+75 s and 1,239 MiB for `mixed` (at 1.78 GB/s), and 16 s for `keystroke` (at 2.60 GB/s).
+
+| Variant | Rejoin | Ready | Acknowledged | Target |
+| --- | --- | --- | --- | --- |
+| `mixed` on 12 nodes | 13.7, 14.4, 14.9 | 9.3, 9.0, 8.6 | 2.5–3.5 | Rejoin 8, ready 3: **missed** |
+| `mixed`, 8 replicas in each store | 11.6 | 6.7 | 3.3 | One download for each store: met. Rejoin 5: **missed** |
+| `mixed` through three site nodes behind 1 Gbit/s and 40 ms | 31.3, 31.4 | 11.0, 12.8 | 3.3, 4.3 | 4 copies on the link: met, with 3.9. Rejoin 30, ready 6: **missed** |
+| `typing` from that site without site nodes | 39.6 | 39.6 | 8.4 | Acknowledged 1.5: **missed** |
+| `typing` through HAProxy; through nginx, each on nine machines | 6.4; 7.2 | The same | 0.65; 0.52 | 1.2x the preceding direct run's 5.2: **missed** |
+| `mixed`, a follower killed after 12 s | 45.3 | 8.8 | 2.9 | About 39 at the remaining egress: **missed** |
+| `mixed` beside 4,000 uploads/s to other threads | 33.2 | 10.7 | 4.7 | Their p99 at 50 ms: **missed**. By second, it was 370 to 480 ms during the uploads, then 56 to 128 |
+
+| Profile, 15M deltas | Saves | Characters | Encoded | Files parts |
+| --- | --- | --- | --- | --- |
+| `mixed` | 14.5M | 812M | 182 MB; 258 in version 0.1 | 27.9 MB |
+| `keystroke` | 15M | 42.3M | 15.6 MB; 74.2 in version 0.1 | 13.4 MB |
+| `typing` | 28,720 | 42.3M | 13.8 MB | 13.4 MB |
+
+Slower machines give much worse times. On a set whose egress fell from 1.89 to 1.40 GB/s, `mixed` took 47 to 66 s with version 0.2 and 88 s with
+version 0.1.
