@@ -135,3 +135,143 @@ by `git blame` of the same 750 lines, with one process for each file, in turn. E
 
 The target of under 1 s more is met, by 11 ms in the worst sample. The project had no other threads and the network no delay, so a real cluster
 may well miss it. The review was not profiled.
+
+## After head views, the audit log and the change feed
+
+*Before* is 0.3.1 and *after* is 9bc32564, as release builds with the recorded traces, in three alternating rounds without a warm-up. Every run passed its checks.
+
+| Result | Evidence |
+| --- | --- |
+| **A storm of 300 replicas on one machine rejoins later** | 1.4 to 1.8 times, in every round |
+| That storm is acknowledged earlier | 2.7 to 9 times at p99 |
+| A node of the fleet takes about 85 MiB more | The ranges do not overlap |
+| Its CPU time for each upload is 2 to 9% higher | In every round, but the ranges overlap |
+| `Edit` and `Write` hooks take about 2 ms more | The ranges do not overlap |
+| The first blame after 300 calls takes a third of the time | The ranges do not overlap |
+
+No loss was profiled or attributed to a commit.
+
+### Storm, forks and fleet
+
+These ran in this order in each round, on all 32 cores. **The physical host was busy.** The CPUs waited for it for 136, 46 and 13 s in the rounds of *before*,
+and for 300, 154 and 20 s in those of *after*, which lasted twice as long.
+
+```sh
+cdg-bench storm --profile typing --input FILE --state-hashes 8    # 300 replicas; FILE was generated earlier
+cdg-bench forks                                                   # before: the new cdg-bench with --cdg OLD --forks 200
+scripts/benchmark-fleet --node-cores 6 --workers 4 --connect-s 12 --warm-up-s 3 --duration-s 6
+```
+
+| `typing` storm | Before | After | Target |
+| --- | --- | --- | --- |
+| Rejoin, p50 | 28,438, 19,123, 19,951 | 38,081, 33,555, 19,821 | |
+| **Rejoin, p99**; ready is within 4 ms | 30,991, 20,705, 21,743 | 41,984, 36,539, 35,181 | 8,000: **missed** |
+| Acknowledged, p50 | 975, 432, 534 | 221, 309, 156 | |
+| Acknowledged, p99 | 2,758, 1,114, 1,705 | 302, 419, 281 | 1,000: met |
+| Files parts stored, p99 | | 10,150, 6,024, 10,760 | |
+| Head views confirmed, p99 | | 41,984, 36,538, 35,181 | |
+| A replica's CPU time, p50 | 3,050, 2,050, 2,150 | 3,100, 3,030, 1,290 | |
+| The same, p99 | 3,510, 2,380, 2,340 | 3,990, 3,780, 3,380 | |
+| All replicas' CPU time over 32 cores | 28,643, 19,400, 20,213 | 26,232, 25,640, 17,861 | |
+| A replica's peak memory, p50, MiB | 245, 245, 243 | 320, 321, 332 | |
+
+*Before* is bound by the replicas' CPU time, which is over 90% of the p99. *After*, that time explains only 51 to 70% of it. All 300 replicas used a head view,
+but the p99 of ready equals that of confirmation, so the slowest gained nothing from it. The replicas' peaks add up to about 95 of the machine's 128 GiB,
+against 72, so memory pressure is a candidate; it was not measured.
+
+| Forks | Before, 200 forks | After, 1,000 forks |
+| --- | --- | --- |
+| All, p50 | 15.4, 16.1, 13.4 | 12.8, 11.6, 9.4 |
+| All, p99 | 30.8, 30.6, 30.5 | 34.2, 30.1, 27.4 |
+| All, maximum | 32.8, 39.2, 33.1 | 53.4, 57.9, 37.8 |
+| First 20, p50 | 9.9, 9.3, 11.4 | 9.1, 8.3, 6.0 |
+| Last 20, p50 | 18.5, 20.8, 18.6 | 15.4, 14.3, 12.6 |
+| CPU time, first 20, p50 | 31.5, 28.6, 30.6 | 18.9, 20.0, 14.0 |
+| CPU time, last 20, p50 | 82.8, 87.9, 80.2 | 45.6, 39.3, 42.2 |
+| First page of conflicts | 147, 178, 161 | 1,778, 1,385, 1,151 |
+| Files that the model checked | 10, 10, 10 | 0, 0, 0 |
+
+| Fleet at 1.25M deltas/s | Before | After |
+| --- | --- | --- |
+| Acknowledged, p50 | 49.7, 21.5, 8.4 | 70.7, 8.4, 16.9 |
+| Acknowledged, p99 | 163.8, 58.4, 24.8 | 247.8, 35.3, 532.5 |
+| The generator's lag, p99 | 38.9, 4.5, 1.7 | 145.4, 19.5, 307.2 |
+| A log sync, mean | 3.76, 2.03, 0.81 | 4.77, 0.64, 0.87 |
+| Node CPU for each upload, µs | 90.4, 100.6, 92.1 | 92.0, 104.5, 100.7 |
+| Of that, the node thread | 17.1, 20.1, 18.3 | 19.2, 21.8, 21.8 |
+| Peak memory of the largest node, MiB | 624, 630, 609 | 718, 694, 717 |
+
+The fleet's latencies neither show nor exclude a regression. The worst run had four consecutive seconds with a p99 of 360 to 672 ms, in a round with little
+waiting for the host, and the generator's lag is higher in every round. The script counts only the node processes, so the index worker's own CPU time and memory
+remain unmeasured.
+
+### Everyday path and working directories
+
+On another machine, whose CPUs waited for at most 2.5 s in a round, three benchmarks ran at once under `taskset`: `cdg-bench deep-thread --samples 20` and
+`cdg-bench everyday --failovers 2` on 12 cores each, and `scripts/benchmark-worktree --files 5000` on 8. They shared the disk.
+`deep-thread` passed its checks, but an error in the filter of its report lost its figures.
+
+| Everyday path | Before | After |
+| --- | --- | --- |
+| Handshake, bytes up; down | 124, 124, 124; 78, 78, 78 | 127, 127, 126; 81, 63, 63 |
+| Save to peer, p50 | 1.90, 1.78, 1.80 | 1.98, 2.03, 2.03 |
+| Save to peer, p99 | 4.3, 4.2, 5.1 | 6.2, 5.1, 4.7 |
+| Start as a branch, p50 | 0.62, 0.57, 0.55 | 0.66, 0.68, 0.72 |
+| Start as a branch, p99 | 3.6, 2.9, 4.0 | 6.3, 1.8, 7.8 |
+| As a new process, p99 | 11.5, 10.7, 11.6 | 11.6, 11.5, 13.2 |
+| From an empty store, worst | 648, 414, 386 | 392, 401, 379 |
+| The same without snapshots | 63, 78, 66 | 78, 65, 83 |
+| Merge-back, p50 | 9.2, 8.7, 7.8 | 8.1, 7.9, 8.0 |
+| Merge-back, p99 | 20.5, 26.7, 28.6 | 25.0, 25.2, 24.4 |
+| Failover after a crash, worst | 114, 115, 115 | 101, 72, 72 |
+| Failover after a pause, worst | 1,878, 1,884, 1,876 | 1,871, 1,899, 1,871 |
+
+| Command, median | Before | After |
+| --- | --- | --- |
+| `Edit` hook | 18.4, 18.2, 17.7 | 19.5, 20.1, 21.8 |
+| `Edit` hook, p99 | 29.1, 29.2, 29.0 | 31.5, 32.0, 32.0 |
+| `Write` hook | 19.0, 18.8, 17.5 | 19.8, 20.9, 22.0 |
+| `Bash` hook | 31.1, 30.1, 28.5 | 27.6, 28.6, 29.5 |
+| Prompt hook | 29.5, 28.8, 27.2 | 26.6, 27.8, 30.1 |
+| Hook in a new worktree | 72, 71, 59 | 48, 41, 41 |
+| Hook of a 13 MB `Write` | 170, 139, 135 | 147, 165, 145 |
+| Hook beside a 100 MB transcript | 11.0, 10.9, 10.9 | 13.1, 12.4, 14.6 |
+| `cdg init` | 376, 295, 259 | 328, 288, 351 |
+| `cdg fork` | 573, 523, 515 | 477, 496, 492 |
+| `cdg merge` | 130, 134, 134 | 98, 103, 95 |
+| `cdg status` | 78, 67, 89 | 36, 41, 47 |
+| `cdg log` | 53, 65, 62 | 29, 32, 31 |
+| `cdg show` | 85, 60, 94 | 40, 41, 37 |
+| `cdg diff` | 94, 86, 62 | 39, 45, 37 |
+| `cdg blame` | 48, 57, 53 | 30, 30, 29 |
+| `cdg blame` after 300 calls | 1,981, 1,573, 1,517 | 502, 575, 551 |
+| `cdg blame` after 13 MB messages | 1,078, 1,031, 1,044 | 879, 930, 917 |
+| `cdg blame` after a 100 MB transcript | 363, 352, 389 | 396, 444, 410 |
+| `cdg status` after rewriting a 5 MB line | 506, 429, 449 | 515, 493, 672 |
+
+### The figures that these replaced
+
+Both tables are for d0697e2, with one benchmark at a time on 32 cores. The physical host was busier during the fleet's third run. At 1.25M deltas/s, a run
+had 11.4M deltas, 3.05M saves and 287M characters, and sent 226 MB. At 2.5M deltas/s, a third of the uploads were joined to others, so that column understates their CPU cost.
+
+| Measure | Figure | Version 0.1 | Target |
+| --- | --- | --- | --- |
+| Handshake with 3,000 actors | 93 B up, 50–68 B down | 160 and 44 B | 256 B |
+| Live keystroke, p50; p99 | 12 B; 13 B | 12 B; 13 B | 33 B |
+| Save to visible on a peer, p99 | 2.6, 2.6, 3.2 | 2.4–3.9 | |
+| Subagent start as a branch, p99 | 0.6–1.1 | 0.9–1.3 | 5 |
+| As a new process, p99 | 10–11 | 11–12 | |
+| From an empty store, worst of 10 | 320, 324, 356 | 406, 238, 279 | 300: **missed** |
+| The same with `wait_for_snapshots: false` | 51, 55, 68 | 72–86 | |
+| Merge-back of 2,000 deltas, p50; p99 | 7.5–8.9; 20, 23, 21 | 6.0–6.3; 19–22 | p99 15: **missed** |
+| Failover after a crash, worst of 2 | 110, 83, 100 | 69–101 | |
+| Failover after a pause, worst of 2 | 1,863–1,895 | 1,890–1,909 | |
+
+| Measure | 1.25M deltas/s | Version 0.1 at 1.25M | 2.5M deltas/s | Target |
+| --- | --- | --- | --- | --- |
+| Acknowledged deltas/s | 1.25M | 1.25M | 2.42M, 2.49M, 2.40M | 2.5M: **missed** |
+| Acknowledgement p50, ms | 9.7, 8.6, 11 | 3.8–4.2 | 57, 38, 70 | |
+| Acknowledgement p99, ms | 22, 19, 29 | 13, 11, 9.9 | 1,655, 983, 1,589 | 10 at 2.5M: **missed** |
+| Generator lag p99, which latencies include, ms | 1.1–1.7 | 1.0–1.2 | 1,638, 926, 1,573 | |
+| Node CPU for each upload, µs | 102, 100, 105 | 113, 107, 111 | 64–67 | 60: **missed** |
+| Peak memory of a node, MiB | 579–599 | 495–509 | 669–762 | |
