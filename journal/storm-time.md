@@ -140,3 +140,17 @@ The best run is 2.9 times its limit.
 ## Question for more machines
 
 Does the cached route hold with 1,000 replicas of 15,000 deltas (target 8 s)? References and connections grow with the replicas, and all of them meet at the host. It needs 125 replica machines.
+
+One run of 0e4a1620, with 2.41 GB/s of raw TCP and every state hash verified. The limit is 1.5 to 2: 0.5 for the uploads, and about 1 for the median machine's disk.
+
+| | Half | 90% | p99 | Last |
+| --- | --- | --- | --- | --- |
+| Acknowledged | 1.7 | 2.6 | 2.8 | 2.9 |
+| Files parts stored | 4.1 | 4.2 | 4.5 | 5.1 |
+| Ready | 5.4 | 5.6 | 5.6 | 7.0 |
+| **Rejoined** | 8.9 | 9.2 | **10.8** | 11.3 |
+| Message request | 0.53 | 0.66 | 0.87 | 1.21 |
+
+It holds, and misses the target. Replicas computed for 44% of the time, were on disk for 3%, and waited for the acknowledgement (16%), files parts (13%), a message (6%)
+and transcripts (17%). Unlike with 300, their machines were 42% idle, and all had the view in time. The host sent 2.2 GB, twice as much as for 300, and lost 20% of its cores
+to the hypervisor, so it is probably the limit here. The last four machines had lost 38 to 43% of theirs.
