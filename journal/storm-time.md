@@ -105,8 +105,19 @@ c91bd401 on the same machines, cached, alternating with `head_view_min_deltas = 
 | 3 | 6.3; 5.9 | 6.3; 5.9 | 3.4; 3.8 | 72 |
 
 **Head views have not shown a gain in rejoin, and one in ready only when they arrive in time.** A late view probably costs time, because a replica that expects one prepares less.
-They stay on because they save a second of CPU until ready when they do arrive. A first comparison on other machines was worthless: each run had its own thread name,
+They are still on by default, and save a second of CPU until ready when they do arrive. A first comparison on other machines was worthless: each run had its own thread name,
 and all three runs with views happened to get the node that lost 30 to 65% of its cores to the hypervisor.
+
+On one idle 32-core machine, with 300 `typing` replicas and TLS (0e4a1620, three alternating pairs), **head views are the regression against release 0.3.1**:
+
+| | Without | With |
+| --- | --- | --- |
+| Rejoin, p99 | 22.3, 23.0, 21.3 | 28.5, 30.8, 31.8 |
+| A replica's CPU until then, median | 2.2, 2.3, 2.2 | 2.7, 2.9, 3.0 |
+| Its peak MiB, median | 242, 243, 242 | 323, 328, 324 |
+
+At least 27 GiB stayed available, so the guess of memory pressure does not explain it here. A replica has a tenth of a core, so its read probably outlasts the 10 s after which the next
+write confirms the view. It then pays for both the view and the merge before it is ready. Counting that deadline in the replica's CPU time is untried.
 
 ### Other runs
 
