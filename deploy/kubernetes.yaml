@@ -1,4 +1,4 @@
-# Three cdg nodes in the namespace `cdg`. docs/kubernetes.md describes the installation.
+# Three cdg nodes in the namespace `cdg`. docs/guides/kubernetes.md describes the installation.
 apiVersion: v1
 kind: Service
 metadata:

@@ -10,7 +10,7 @@ distance. Each rule separated two histories and confused two others, and a wrong
 ## Decision
 
 Holds now protect received text whatever the label, so a label only selects the author and the branch. `git/labels.rs` gives a path the
-last blob that git is known to have put there, and has no answer otherwise. [The manual](../docs/git-labels.md) lists the evidence.
+last blob that git is known to have put there, and has no answer otherwise. [The manual](../docs/reference/git-labels.md) lists the evidence.
 
 A snapshot stores what the index links used to provide: the paths at which the index differs from `HEAD`, and the index's own
 modification time. An entry with a later change time proves that the file had that blob after the previous scan.

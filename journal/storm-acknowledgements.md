@@ -28,7 +28,7 @@ copies, and 0.72 s if it sends one. The clients start 0.13 s before the first up
 | Followers validate uploads when the host's workers are full | Validation was over a third of the host's CPU time |
 | The host sends a backlog to one follower, which forwards it to the other | The host's link carried two copies |
 
-[The protocol](../docs/internals/protocol.md) and [the network](../docs/internals/network.md) describe the mechanisms.
+[The protocol](../docs/internals/protocol.md) and [the network](../docs/internals/connections.md) describe the mechanisms.
 
 ## Results
 

@@ -2,7 +2,7 @@
 //!
 //! It has no token and never dials a node. It gets each block once: from the other cache that the host
 //! has named, or else from one of the replicas that wait for it. [`Cache`] is the state machine, and
-//! [`run_cache`] runs it on sockets. `docs/caches.md` is the guide.
+//! [`run_cache`] runs it on sockets. `docs/guides/caches.md` is the guide.
 
 mod block_store;
 mod cache;

@@ -13,7 +13,7 @@
 //! | `query` | every read |
 //! | `write` | [`Transaction`], which validates writes and turns them into runs |
 //!
-//! `docs/data-model.md` defines the semantics.
+//! `docs/reference/data-model.md` defines the semantics.
 
 mod cache;
 mod checkpoint;

@@ -1,5 +1,5 @@
 //! The project index: a cache on each node that finds threads by their prompts and by the lines that
-//! they wrote. `docs/index.md` describes its behavior.
+//! they wrote. `docs/guides/search.md` describes its behavior.
 //!
 //! ```text
 //! node --revisions--> catch_up --> schedule --> source --> extraction --> storage --records--> alignment (client)

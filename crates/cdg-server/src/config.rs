@@ -1,4 +1,4 @@
-//! The TOML configuration file of one node. docs/operations.md is the reference.
+//! The TOML configuration file of one node. docs/reference/configuration.md is the reference.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};

@@ -2,7 +2,7 @@
 
 import { useLayoutEffect, useState } from "preact/hooks";
 
-/** docs/viewer.md defines the fields. */
+/** docs/guides/viewer.md defines the fields. */
 type Field =
   | "thread"
   | "branch"

@@ -1,4 +1,4 @@
-"""Replicas with the same deltas list equal comments (C1, B8).
+"""Replicas with the same deltas list equal comments.
 
 A commented file is removed and created again with equal text, on two branches of one replica and
 on another replica. The trigger is that the second replica receives the first one's deltas after

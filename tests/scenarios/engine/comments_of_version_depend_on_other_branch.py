@@ -1,4 +1,4 @@
-"""The comments of a version depend only on its ancestors, and follow a merged copy (C1, C13).
+"""The comments of a version depend only on its ancestors, and follow a merged copy.
 
 Two branches create an equal file and comment on it, and a merge keeps one copy. The trigger is an
 unrelated file at that path on `main`; --control omits it. Another branch later removes the files.

@@ -1,4 +1,4 @@
-"""A merge keeps a line that every branch has and that nobody deleted (B2, C2, C15).
+"""A merge keeps a line that every branch has and that nobody deleted.
 
 Two forks insert the same two lines into one function, and `main` merges one of them between the two
 insertions, as in `third_merge_deletes_line_of_all_branches`. In addition, another function of

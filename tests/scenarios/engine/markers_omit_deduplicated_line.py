@@ -1,4 +1,4 @@
-"""The conflict markers of a file show every line of its merged text on some side (C14, C15).
+"""The conflict markers of a file show every line of its merged text on some side.
 
 Two branches replace a line by an equal one, and a third inserts a line beside it. The trigger is
 that equal change on `main`; --control omits it.

@@ -1,4 +1,4 @@
-"""A comment follows a line that a merge copies to the file that stays (C13).
+"""A comment follows a line that a merge copies to the file that stays.
 
 The trigger is that both branches have created an equal file, of which a first merge keeps one.
 --control creates it only on the fork.

@@ -1,4 +1,4 @@
-"""A merge reports the path collision that it creates (C14, C15).
+"""A merge reports the path collision that it creates.
 
 `main` removes a file that a fork has edited. The fork merges `main` and resolves the conflict by
 keeping the file. `main` creates another file at that path, and merges the fork. The argument

@@ -1,4 +1,4 @@
-"""A removal that is concurrent with a merge takes effect, or is a conflict (B2, C2, C14).
+"""A removal that is concurrent with a merge takes effect, or is a conflict.
 
 `main` and a fork both add one equal file. Alice merges the fork while Bob, who is also on `main`,
 removes that file. Both then sync. The argument `checkouts` uses working directories instead of RPC.

@@ -1,4 +1,4 @@
-"""A conflict's side has only lines of its branch (C14; docs/data-model.md, Checked merges).
+"""A conflict's side has only lines of its branch (docs/reference/data-model.md).
 
 A fork replaces a line, and `main` adds a line after it. `main` merges the fork and resolves that
 conflict. The fork then replaces the next line, and `main` merges it again. Neither branch has the

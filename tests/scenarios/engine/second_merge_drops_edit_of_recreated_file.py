@@ -1,4 +1,4 @@
-"""A merge keeps a line that both of its sides have and that nobody deleted (C2, B2).
+"""A merge keeps a line that both of its sides have and that nobody deleted.
 
 `main` saves a file as editors do: rename to a backup, create, remove the backup. A first merge
 keeps the conflicting edit of the fork in the backup. The trigger is that the fork then removes its

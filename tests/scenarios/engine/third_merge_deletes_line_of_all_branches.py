@@ -1,4 +1,4 @@
-"""A merge keeps a line that every branch has and that nobody deleted (C2, C15, B2).
+"""A merge keeps a line that every branch has and that nobody deleted.
 
 Two branches make the same two insertions. The trigger is that `main` merges one of them between
 the two insertions; --control merges it after both. Only `edit_file` and `merge_branch` are used.

@@ -1,4 +1,4 @@
-"""`relayed_by` names a user who uploaded one of a message's chunks (S6).
+"""`relayed_by` names a user who uploaded one of a message's chunks.
 
 Bob syncs a shared store while Alice streams a message. The trigger is a further chunk that Alice
 uploads herself; --control omits it.

@@ -1,4 +1,4 @@
-"""A page of messages is equal on a files-first replica and on a complete one (C1, C6, P5).
+"""A page of messages is equal on a files-first replica and on a complete one.
 
 Two concurrent messages have one external ID, so a list omits the shorter. The trigger is that the
 longer one's text is pending; --control completes the download.

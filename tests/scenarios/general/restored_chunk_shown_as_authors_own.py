@@ -1,4 +1,4 @@
-"""A message names the user who uploaded one of its chunks again after a restore (S6, O3).
+"""A message names the user who uploaded one of its chunks again after a restore.
 
 The trigger is a backup between the message's creation and its chunk. --control takes the backup
 before the message.

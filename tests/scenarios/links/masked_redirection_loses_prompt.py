@@ -1,4 +1,4 @@
-"""A shell call that writes a file must be its cause, although masking hides the redirection (H5).
+"""A shell call that writes a file must be its cause, although masking hides the redirection.
 
 The redirection directly follows a masked value. --control puts a space between them.
 """

@@ -1,4 +1,4 @@
-"""A deleted thread must not be uploaded again by a copy of its checkout (R10).
+"""A deleted thread must not be uploaded again by a copy of its checkout.
 
 The checkout is copied before its first sync. The original syncs, and the thread is deleted.
 redactions: the original first redacts four texts offline. restore: a backup from after the

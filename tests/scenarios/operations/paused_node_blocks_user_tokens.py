@@ -1,4 +1,4 @@
-"""Users sync once the other two nodes have replaced a paused node's leaderships (A3, A7).
+"""Users sync once the other two nodes have replaced a paused node's leaderships.
 
 Node 1 leads the token shard. Six seconds after its pause, a thread of another node is synced with
 a 3 s deadline, through each running node. The trigger is a user token; --control uses the

@@ -24,7 +24,7 @@ from support.replicas import RpcError
 
 
 def rotate_admin_token(cluster, paused_ids):
-    """Run both steps of "Replacing the administrator token" in docs/operations.md."""
+    """Run both steps of "Replacing the administrator token" in docs/guides/tokens.md."""
     result = cluster.run_command(
         "cluster", "rotate-admin-token", "--cluster-dir", cluster.directory, check=False
     )

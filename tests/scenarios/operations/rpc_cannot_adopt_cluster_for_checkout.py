@@ -1,4 +1,4 @@
-"""The RPC `sync` with `adopt_cluster` moves a checkout's store to another cluster (docs/rpc.md).
+"""The RPC `sync` with `adopt_cluster` moves a checkout's store to another cluster.
 
 unclaimed: the store is of the repository's second thread, which was never synced.
 claimed: it was synced. --control keeps the cluster.

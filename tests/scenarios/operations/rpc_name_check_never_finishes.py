@@ -1,4 +1,4 @@
-"""An RPC sync that makes progress does not time out, and a retry continues it (docs/rpc.md, N6).
+"""An RPC sync that makes progress does not time out, and a retry continues it.
 
 A restore loses a checkout's last delta. `cdg rpc` on its store then downloads the thread at 250
 kB/s, which takes 40 s. --control omits the rate limit.

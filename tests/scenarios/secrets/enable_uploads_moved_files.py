@@ -1,4 +1,4 @@
-"""Untracked files that appear while recording is disabled must stay local (H10, W2).
+"""Untracked files that appear while recording is disabled must stay local.
 
 `directory`: an older directory is moved into the checkout. `removal`: an older file is, and an
 unrelated file is removed. `twice`: a file is created, and `cdg disable` runs again.

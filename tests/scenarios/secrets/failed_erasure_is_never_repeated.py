@@ -1,4 +1,4 @@
-"""Redacted text leaves the files of a replica at its next successful sync (R1).
+"""Redacted text leaves the files of a replica at its next successful sync.
 
 The trigger is a client disk that has room for the redaction delta, but not for the rewritten chunk.
 Space then returns, and the same process writes, syncs and exits. --control leaves the disk empty.

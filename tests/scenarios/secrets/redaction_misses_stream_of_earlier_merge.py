@@ -1,4 +1,4 @@
-"""The search covers a message as the writer of each chunk saw it (R6, docs/data-model.md).
+"""The search covers a message as the writer of each chunk saw it.
 
 A merge joins two chunks to a secret, and a writer extends that text. A later merge inserts a third
 branch's chunk inside the secret. --control omits that merge.

@@ -1,4 +1,4 @@
-"""A checkout that is copied with an unrecorded function must keep it exactly once (W8).
+"""A checkout that is copied with an unrecorded function must keep it exactly once.
 
 As copy_duplicates_pending_function, but the original edits a line of the previous function.
 With `next`, it edits the next one. With --control the checkout is synced before it is copied.

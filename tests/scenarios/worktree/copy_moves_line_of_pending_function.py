@@ -1,4 +1,4 @@
-"""A line that is inserted into a copied, unrecorded function must keep its position (W8).
+"""A line that is inserted into a copied, unrecorded function must keep its position.
 
 A checkout is copied with an unrecorded test function. The original, or the `copy`, then inserts an
 attribute after `#[test]`. With --control the checkout is synced before it is copied.

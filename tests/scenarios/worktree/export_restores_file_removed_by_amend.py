@@ -1,4 +1,4 @@
-"""An export must not bring back a file that a reviewer removed from the previous export (W18).
+"""An export must not bring back a file that a reviewer removed from the previous export.
 
 The reviewer amends the export's commit. The trigger is an unrelated ignored file that the first
 export left out; --control omits it.

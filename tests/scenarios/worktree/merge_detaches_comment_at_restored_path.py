@@ -1,4 +1,4 @@
-"""A comment must follow a line that a merge moves to a restored path (C13).
+"""A comment must follow a line that a merge moves to a restored path.
 
 The parent adds a line, and a reviewer comments on it. A worktree renames the file and restores its
 old path with git. --control copies the file instead.

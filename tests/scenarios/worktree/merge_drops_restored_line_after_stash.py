@@ -1,4 +1,4 @@
-"""A merge must apply the source's insertion of a line that it had deleted (B2, C2).
+"""A merge must apply the source's insertion of a line that it had deleted.
 
 The parent deletes a line, and two worktrees merge that. One stashes and pops, and then inserts the
 line again. The parent merges it, and the other worktree merges the parent.

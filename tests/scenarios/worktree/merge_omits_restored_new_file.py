@@ -1,4 +1,4 @@
-"""A merge must bring a file that the source has created and still has (B2, C2).
+"""A merge must bring a file that the source has created and still has.
 
 After a fork, the parent creates and commits a file, renames it, and restores the old path with git.
 The fork merges `main`. --control copies the file instead.

@@ -1,4 +1,4 @@
-//! A slow, direct implementation of `docs/data-model.md`: explicit ancestor sets, one tree node for
+//! A slow, direct implementation of `docs/reference/data-model.md`: explicit ancestor sets, one tree node for
 //! each character, and a replay from nothing for each version.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};

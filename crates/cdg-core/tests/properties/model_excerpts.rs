@@ -1,4 +1,4 @@
-//! The texts that describe an overlap, by "Conflict markers" of `docs/data-model.md`.
+//! The texts that describe an overlap, by "Conflict markers" of `docs/reference/data-model.md`.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Sign-on with an OpenID Connect provider. `docs/sign-on.md` describes it.
+//! Sign-on with an OpenID Connect provider. `docs/guides/sign-on.md` describes it.
 //!
 //! The cluster is the provider's only client, and exchanges a verified identity for an ordinary stored
 //! token. So revocation, delegation and every check of a role apply unchanged, and no sync needs the provider.

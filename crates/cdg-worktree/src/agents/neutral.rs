@@ -1,4 +1,4 @@
-//! The neutral hook format, which `docs/agents.md` defines. Any program can send it to `cdg hook generic`,
+//! The neutral hook format, which `docs/guides/agents.md` defines. Any program can send it to `cdg hook generic`,
 //! and the adapters of agents with another format convert their payloads to it.
 
 use std::path::PathBuf;

@@ -1,4 +1,4 @@
-//! Runs the commands of "Disaster recovery" in docs/operations.md, as they are written there.
+//! Runs the commands of "Disaster recovery" in docs/guides/backup.md, as they are written there.
 
 use std::process::Command;
 
@@ -9,7 +9,7 @@ use crate::support::{
     start_tls_cluster,
 };
 
-const MANUAL: &str = include_str!("../../../../docs/operations.md");
+const MANUAL: &str = include_str!("../../../../docs/guides/backup.md");
 const DELETED_THREAD: &str = "web/obsolete";
 
 /// Returns the lines of the section's shell blocks, without comments.

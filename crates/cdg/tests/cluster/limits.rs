@@ -1,4 +1,4 @@
-//! The limits of docs/limits.md, against a node whose memory is capped.
+//! The limits of docs/reference/limits.md, against a node whose memory is capped.
 
 use std::os::unix::process::CommandExt;
 

@@ -1,4 +1,4 @@
-//! A Fugue tree with one node for each character, written from docs/data-model.md.
+//! A Fugue tree with one node for each character, written from docs/reference/data-model.md.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -1,4 +1,4 @@
-//! Conflicts within the text of a file. `docs/data-model.md` defines them.
+//! Conflicts within the text of a file. `docs/reference/data-model.md` defines them.
 
 mod character_map;
 mod crossed_deletions;
