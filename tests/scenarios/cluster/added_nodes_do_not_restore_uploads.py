@@ -22,7 +22,7 @@ def add_node(cluster):
     node_id = len(cluster.nodes) + 1
     node = Node(node_id, cluster.directory / f"node-{node_id}")
     arguments = ("cluster", "add-node", node.address, "--cluster-dir", cluster.directory)
-    cluster.run_command(*arguments).check_returncode()
+    cluster.run_command(*arguments)
     node.start_process()
     cluster.nodes.append(node)
 
@@ -44,7 +44,7 @@ def check_behavior():
     for _ in old_nodes:
         add_node(cluster)
     for node in old_nodes if IS_CONTROL else ():
-        cluster.run_command("cluster", "remove-node", node.node_id, "--drain").check_returncode()
+        cluster.run_command("cluster", "remove-node", node.node_id, "--drain")
     refused_threads = set(THREADS)
 
     def upload_thread(thread):

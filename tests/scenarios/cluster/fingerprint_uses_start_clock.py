@@ -31,14 +31,13 @@ def check_behavior(directory):
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }
     host.start_process()
-    assert cluster.wait_until_healthy() and wait_until(
-        lambda: cluster.find_host("web/later") is host
-    )
+    cluster.require_health()
+    assert wait_until(lambda: cluster.find_host("web/later") is host)
     clock_file.write_text("+0")
     time.sleep(3)
     replica = Replica(directory / "store", "web/first", cluster.variables)
     replica.call_method("append_message", role="user", text=f"use {SECRET}")
-    result = cluster.run_command("redact", "--store", replica.store, "--text", SECRET)
+    result = cluster.run_command("redact", "--store", replica.store, "--text", SECRET, check=False)
     assert result.returncode == 0, result.stderr
     print(result.stderr.splitlines()[-1])
     assert not upload_message(directory, cluster.variables, "web/later", f"copy of {SECRET}")

@@ -23,7 +23,7 @@ SECRET = "made-up-secret-4f9a1c77"
 
 def check_behavior(directory):
     cluster = start_cluster(directory, disk_sizes_mib=(100, 100, 100))
-    variables = cluster.variables | {"CDG_TOKEN": cluster.create_token("alice", "web=write")}
+    variables = cluster.variables | cluster.create_token("alice", "web=write")
     replica = Replica(directory / "store", "web/first", variables)
     replica.call_method("append_message", role="user", text=f"use {SECRET}")
     replica.call_method("sync")
@@ -37,7 +37,7 @@ def check_behavior(directory):
         replica.call_method("append_message", role="user", text="editing continues locally")
     replica.kill_process()
     result = cluster.run_command(
-        "redact", "--store", replica.store, "--text", SECRET, variables=variables
+        "redact", "--store", replica.store, "--text", SECRET, variables=variables, check=False
     )
     print(f"cdg redact exited with {result.returncode}: {result.stdout}{result.stderr}")
     threads = [

@@ -31,7 +31,7 @@ def compute_results():
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }
     host.start_process()
-    assert cluster.wait_until_healthy()
+    cluster.require_health()
     require_trigger(wait_until(lambda: cluster.find_host(THREADS[0]) is host), "another host")
     for thread in THREADS:
         assert not upload_message(ROOT, cluster.variables, thread, f"copy of {SECRET}")

@@ -29,7 +29,7 @@ def check_behavior(directory):
     replica = Replica(directory / "store", "web/current", cluster.variables)
     replica.call_method("append_message", role="user", text=SECRET)
     time.sleep(3)
-    assert cluster.wait_until_healthy()
+    cluster.require_health()
     print("free MiB:", [round(get_free_mib(node)) for node in cluster.nodes])
 
     def count_full_disk_events():
@@ -38,7 +38,7 @@ def check_behavior(directory):
             for node in cluster.nodes
         )
 
-    result = cluster.run_command("redact", "--store", replica.store, "--text", SECRET)
+    result = cluster.run_command("redact", "--store", replica.store, "--text", SECRET, check=False)
     print(f"cdg redact exited with {result.returncode}: {result.stderr.splitlines()[-1]}")
     event_count = count_full_disk_events()
     time.sleep(20)

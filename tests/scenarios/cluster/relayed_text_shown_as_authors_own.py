@@ -22,8 +22,7 @@ def check_behavior(directory):
         return Replica(
             directory / name,
             "web/task",
-            cluster.variables
-            | {"CDG_TOKEN": cluster.create_token(user, "web=write"), "CDG_AUTHOR": "alice"},
+            cluster.variables | cluster.create_token(user, "web=write") | {"CDG_AUTHOR": "alice"},
         )
 
     own, other = (

@@ -12,20 +12,22 @@ four keep accepting the token, so the command must fail. The token must end afte
 import time
 
 from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
-from support.network_cluster import Cluster, cut_links, list_pairs
+from support.network_cluster import NetworkCluster, cut_links, list_pairs
 
 
 def compute_results():
-    cluster = Cluster(ROOT, shard_count=5, node_count=7)
+    cluster = NetworkCluster(ROOT, shard_count=5, node_count=7)
     [shard] = [shard for shard in cluster.get_status()["shards"] if shard["shard"] == 0]
     minority = [node for node in cluster.nodes if node.address in shard["replicas"]]
     majority = [node for node in cluster.nodes if node not in minority]
     arguments = ("token", "create", "--user", "user", "--role", "web=read")
-    token = cluster.run_command(*arguments).stdout.strip()
+    token = cluster.run_command(*arguments, check=False).stdout.strip()
 
     def is_accepted(node):
         variables = {"CDG_SERVER": node.address, "CDG_TOKEN": token}
-        result = cluster.run_command("cluster", "status", "--timeout", "3s", variables=variables)
+        result = cluster.run_command(
+            "cluster", "status", "--timeout", "3s", variables=variables, check=False
+        )
         return result.returncode == 0
 
     assert all(map(is_accepted, cluster.nodes))
@@ -34,7 +36,9 @@ def compute_results():
     time.sleep(7)
     assert is_accepted(majority[0])
     arguments = ("token", "revoke", "--user", "user", "--timeout", "8s")
-    result = cluster.run_command(*arguments, variables={"CDG_SERVER": minority[0].address})
+    result = cluster.run_command(
+        *arguments, variables={"CDG_SERVER": minority[0].address}, check=False
+    )
     actual = {"has_returned": result.returncode == 0, "is_accepted": is_accepted(majority[0])}
     assert IS_CONTROL or "the revocation is stored" in result.stderr, result.stderr
     restore_links()

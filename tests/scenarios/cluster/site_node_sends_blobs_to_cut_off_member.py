@@ -17,25 +17,25 @@ import sys
 import time
 
 from support.case import CDG, IS_CONTROL, ROOT, run_check, wait_until
-from support.network_cluster import Cluster, create_repository, cut_links, list_pairs
+from support.network_cluster import NetworkCluster, create_repository, cut_links, list_pairs
 from support.network_paths import start_site_node
 
 THREAD, MAX_DELAY_S = "project/thread", 15
 
 
 def check_promise():
-    cluster = Cluster(ROOT, shard_count=6)
+    cluster = NetworkCluster(ROOT, shard_count=6)
     site = start_site_node(cluster)
     direct, variables = {"CDG_SERVER": cluster.nodes[1].address}, {"CDG_SERVER": site.address}
     time.sleep(3)  # Leadership moves to the preferred nodes.
     threads = (f"{THREAD}-{index}" for index in range(100))
     thread = next(name for name in threads if cluster.find_host(name) is cluster.nodes[1])
     if "user" in sys.argv:
-        variables["CDG_TOKEN"] = cluster.create_token("user", "project=write")
+        variables |= cluster.create_token("user", "project=write")
     author, reader = create_repository(ROOT / "author", {"a.txt": "base\n"}), ROOT / "reader"
-    cluster.run_command("init", "--thread", thread, cwd=author, check=True)
-    cluster.run_command("sync", cwd=author, check=True)
-    cluster.run_command("clone", thread, reader, variables=variables, check=True)
+    cluster.run_command("init", "--thread", thread, cwd=author)
+    cluster.run_command("sync", cwd=author)
+    cluster.run_command("clone", thread, reader, variables=variables)
     if "user" in sys.argv:
         subprocess.Popen(
             [CDG, "watch"], cwd=reader, env=os.environ | variables, stdout=subprocess.DEVNULL
@@ -44,15 +44,17 @@ def check_promise():
     cut_links(list_pairs(cluster.nodes[2 if IS_CONTROL else 0], cluster.nodes))
     if "user" not in sys.argv:
         time.sleep(15)
-        cluster.run_command("clone", thread, ROOT / "direct", variables=direct, check=True)
-        result = cluster.run_command("clone", thread, ROOT / "clone", variables=variables)
+        cluster.run_command("clone", thread, ROOT / "direct", variables=direct)
+        result = cluster.run_command(
+            "clone", thread, ROOT / "clone", variables=variables, check=False
+        )
         return result.returncode == 0, "a clone", f"status {result.returncode} {result.stderr}"
     start = time.monotonic()
     for index in range(12):
         (reader / f"{index}.bin").write_bytes(b"\0\xff" + os.urandom(100))
 
     def has_files():
-        cluster.run_command("sync", cwd=author, variables=direct, check=True)
+        cluster.run_command("sync", cwd=author, variables=direct)
         return len(list(author.glob("*.bin"))) == 12
 
     wait_until(has_files, 90, 0.5)

@@ -21,7 +21,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 from support.case import CDG, IS_CONTROL, ROOT, require_trigger, run_comparison, wait_until
-from support.network_cluster import Cluster, Host, cut_links, list_pairs
+from support.network_cluster import Host, NetworkCluster, cut_links, list_pairs
 from support.replicas import Replica
 
 THREAD = "project/storm"
@@ -42,7 +42,7 @@ def read_metric(node, name):
 
 def start_cluster():
     """Return a cluster whose links are slow enough for a backlog of uploads."""
-    cluster = Cluster(ROOT, shard_count=4, should_start=False)
+    cluster = NetworkCluster(ROOT, shard_count=4, should_start=False)
     for node in cluster.nodes:
         with (node.directory / "cdg.toml").open("a") as config:
             config.write("\n[limits]\nhead_view_min_deltas = 1000\n")
@@ -132,7 +132,7 @@ def compute_results(fault):
         if not IS_CONTROL:
             inject_faults(cluster, host, caches[1], fault)
         reads = [read for future in futures for read in future.result()]
-    assert cluster.wait_until_healthy(120), "the cluster is not healthy after the faults"
+    cluster.require_health(120)
 
     # The second process has no head view, so its reads use its own merge.
     with open_replica("verifier") as replica:

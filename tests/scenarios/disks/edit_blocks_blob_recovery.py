@@ -11,12 +11,12 @@ A bit flips in the blob log, the user edits an imported file, deletes `watermark
 
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 
 def compute_results():
     cluster = Cluster()
-    checkout = Checkout("alice", cluster.variables, {"tax.py": "RATE = 7\n"})
+    checkout = UserCheckout("alice", cluster.variables, {"tax.py": "RATE = 7\n"})
     checkout.run_cdg("init", "--thread", "web/one")
     checkout.run_cdg("sync")
     directory = checkout.root / ".git/cdg/blobs"
@@ -32,7 +32,7 @@ def compute_results():
         print(command, checkout.run_cdg(command, check=False).stderr)
     checkout.write_file("tax.py", "RATE = 8\n")
     result = checkout.run_cdg("sync", check=False)
-    clone = Checkout("clone", cluster.variables)
+    clone = UserCheckout("clone", cluster.variables)
     cluster.run_command("clone", "web/one", clone.root)
     return ("", "RATE = 8\n"), (result.stderr, clone.read_file("tax.py"))
 

@@ -16,6 +16,7 @@ import sys
 import time
 
 from support.case import IS_CONTROL, ROOT, run_check, wait_until
+from support.cluster_commands import start_process
 from support.directories import (
     SOURCE_TEXT,
     create_shared_checkouts,
@@ -24,7 +25,6 @@ from support.directories import (
 )
 from support.disks import Disk
 from support.holds import list_held_paths
-from support.local_cluster import start_process
 
 
 def check_promise():

@@ -15,7 +15,7 @@ import signal
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
-from support.local_cluster import start_process
+from support.cluster_commands import start_process
 from support.sandboxes import create_sandbox, list_blamed_prompts
 
 

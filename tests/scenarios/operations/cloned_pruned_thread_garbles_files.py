@@ -9,12 +9,12 @@ One user edits sequentially, and clones the thread into a linked worktree. --con
 
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 
 def compute_results():
     cluster = Cluster()
-    checkout = Checkout("alice", cluster.variables, {"tax.py": "RATE = 7\n"})
+    checkout = UserCheckout("alice", cluster.variables, {"tax.py": "RATE = 7\n"})
     checkout.run_shell("cdg init --thread web/one && echo 'RATE = 8' > tax.py && cdg sync")
     checkout.run_shell("cdg init --thread web/two && echo 'RATE = 9' > tax.py")
     checkout.run_cdg("sync", *([] if IS_CONTROL else ["--prune"]))

@@ -14,7 +14,7 @@ import sys
 import time
 
 from support.case import IS_CONTROL, ROOT, run_comparison
-from support.network_cluster import Cluster, cut_links, list_pairs
+from support.network_cluster import NetworkCluster, cut_links, list_pairs
 
 IS_PARTITIONED = "partition" in sys.argv
 
@@ -25,7 +25,7 @@ def restart_node(node):
 
 
 def compute_results():
-    cluster = Cluster(ROOT, shard_count=5, node_count=5)
+    cluster = NetworkCluster(ROOT, shard_count=5, node_count=5)
     first, second, third = (cluster.nodes[index] for index in (3, 2, 1))
     cluster.variables["CDG_SERVER"] = third.address
     if IS_PARTITIONED:
@@ -34,7 +34,7 @@ def compute_results():
             restart_node(second)
     old_configs = {node: (node.directory / "cdg.toml").read_text() for node in cluster.nodes}
     result = cluster.run_command(
-        "cluster", "rotate-admin-token", "--cluster-dir", cluster.directory
+        "cluster", "rotate-admin-token", "--cluster-dir", cluster.directory, check=False
     )
     is_unconfirmed = f"members at {second.address} have not confirmed" in result.stderr
     assert is_unconfirmed == IS_PARTITIONED == (result.returncode != 0), result.stderr
@@ -51,8 +51,10 @@ def compute_results():
     elif not IS_CONTROL:
         restart_node(second)
     time.sleep(20)
-    new_result = cluster.run_command("token", "list", variables={"CDG_TOKEN": token})
-    old_result = cluster.run_command("token", "list", variables={"CDG_SERVER": second.address})
+    new_result = cluster.run_command("token", "list", variables={"CDG_TOKEN": token}, check=False)
+    old_result = cluster.run_command(
+        "token", "list", variables={"CDG_SERVER": second.address}, check=False
+    )
     return ("", True), (new_result.stderr, "revoked" in old_result.stderr)
 
 

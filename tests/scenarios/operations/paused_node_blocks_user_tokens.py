@@ -20,7 +20,7 @@ def compute_results():
     cluster = start_cluster(ROOT)
     variables = dict(cluster.variables)
     if not IS_CONTROL:
-        variables["CDG_TOKEN"] = cluster.create_token("alice", "project=write")
+        variables |= cluster.create_token("alice", "project=write")
     names = (f"project/thread-{index}" for index in range(100))
     thread = next(name for name in names if cluster.find_host(name) is not cluster.nodes[0])
 

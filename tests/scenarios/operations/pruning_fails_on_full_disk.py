@@ -7,13 +7,13 @@
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
 from support.network_cluster import mount_tmpfs
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 
 def compute_results():
     cluster = Cluster()
     mount_tmpfs(ROOT / "disk", 80)
-    checkout = Checkout("disk/alice", cluster.variables, {"a.txt": "a\n"})
+    checkout = UserCheckout("disk/alice", cluster.variables, {"a.txt": "a\n"})
     checkout.variables["CDG_AUTHOR"] = "alice"
     checkout.run_shell(
         "cdg init --thread web/one; head -c 3000000 /dev/urandom | base64 > large.txt"

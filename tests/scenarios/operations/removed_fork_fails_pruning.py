@@ -13,12 +13,12 @@ import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 
 def compute_results():
     cluster = Cluster()
-    checkout = Checkout("alice", cluster.variables, {"app.py": "import os\n"})
+    checkout = UserCheckout("alice", cluster.variables, {"app.py": "import os\n"})
     checkout.run_shell(
         "set -e; cdg init --thread web/one; echo Zq81xk0PLm3vvT7 >> app.py; cdg fork ../fork;"
         "cdg sync; rm -r ../fork"

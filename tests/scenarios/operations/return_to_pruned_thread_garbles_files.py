@@ -13,12 +13,12 @@ import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 
 def compute_results():
     cluster = Cluster()
-    checkout = Checkout("alice", cluster.variables, {"tax.py": "RATE = 7\n"})
+    checkout = UserCheckout("alice", cluster.variables, {"tax.py": "RATE = 7\n"})
     checkout.run_cdg("init", "--thread", "web/one")
     checkout.write_file("tax.py", "RATE = 8\n")
     checkout.write_file("new.py", "LIMIT = 1\n")

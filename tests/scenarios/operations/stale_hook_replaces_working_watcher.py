@@ -15,7 +15,7 @@ import time
 
 from support.case import IS_CONTROL, run_comparison, wait_until
 from support.local_cluster import Cluster
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 TEXT = "typed by a person\n"
 
@@ -25,7 +25,7 @@ def compute_results():
     variables = cluster.variables | cluster.create_token("alice", "web=write")
     arguments = ("--user", "alice", "--role", "web=write", "--expires-in", "1s")
     expired_token = cluster.run_command("token", "create", *arguments).stdout.strip()
-    checkout = Checkout("alice", variables, {"a.txt": "a\n"})
+    checkout = UserCheckout("alice", variables, {"a.txt": "a\n"})
     checkout.run_shell("cdg enable --project web && cdg init --thread web/one && cdg sync")
     if trigger == "deleted":
         cluster.run_command("threads", "delete", "web/one", "--yes")

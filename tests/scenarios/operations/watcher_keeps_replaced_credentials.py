@@ -23,7 +23,7 @@ from support.certificates import (
     restart_in_turn,
 )
 from support.local_cluster import Cluster
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 
 def run_conversation(checkout, prompt):
@@ -39,7 +39,7 @@ def compute_results():
     old_authority, new_authority = create_authority("old"), create_authority("new")
     cluster = Cluster() if is_token_case else SuppliedCluster(old_authority)
     variables = cluster.variables | cluster.create_token("alice", "web=write")
-    checkout = Checkout("alice", variables, {"a.txt": "a\n"})
+    checkout = UserCheckout("alice", variables, {"a.txt": "a\n"})
     checkout.run_cdg("enable", "--project", "web", "--idle-timeout", 3)
     if is_token_case:
         arguments = ("--user", "alice", "--role", "web=write", "--expires-in", "1s")

@@ -11,7 +11,7 @@ import time
 
 from support.case import IS_CONTROL, ROOT, list_files_containing, run_comparison
 from support.local_cluster import Cluster
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 CONTENT = "Zq81xk0PLm3vvT7wRb52"
 
@@ -19,7 +19,7 @@ CONTENT = "Zq81xk0PLm3vvT7wRb52"
 def compute_results():
     cluster = Cluster()
     variables = cluster.variables | cluster.create_token("alice", "web=write")
-    checkout = Checkout("alice", variables, {"app.py": "import os\n"})
+    checkout = UserCheckout("alice", variables, {"app.py": "import os\n"})
     checkout.run_cdg("init", "--thread", "web/private")
     checkout.run_cdg("sync")
     checkout.write_file("customers.db", (b"" if IS_CONTROL else b"\xff") + CONTENT.encode())

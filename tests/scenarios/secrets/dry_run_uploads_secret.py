@@ -9,14 +9,14 @@ upload it. --control runs `cdg status` instead.
 from support.case import IS_CONTROL, run_comparison
 from support.directories import read_cluster_files
 from support.local_cluster import Cluster
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 SECRET = "Qm7xT2pLw9Rk4ZsB"
 
 
 def compute_results():
     cluster = Cluster(node_count=1)
-    alice = Checkout("alice", cluster.variables, {"settings.py": "import os\n"})
+    alice = UserCheckout("alice", cluster.variables, {"settings.py": "import os\n"})
     alice.run_cdg("init", "--thread", "shop/keys")
     alice.run_cdg("sync")
     alice.write_file("settings.py", f"import os\nKEY = '{SECRET}'\n")

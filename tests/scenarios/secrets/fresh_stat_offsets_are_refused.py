@@ -12,7 +12,7 @@ With --control the client has read no text, so a length confirms its offsets.
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
 from support.replicas import RpcError
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 TEXT = "für-Jörg-Müller\nlimit = 100\n"
 
@@ -31,7 +31,7 @@ def edit_limit(replica, length):
 def compute_results():
     cluster = Cluster(node_count=1)
     for name in ("one", "two"):
-        checkout = Checkout(name, cluster.variables, {"a.py": TEXT + "# padding\n"})
+        checkout = UserCheckout(name, cluster.variables, {"a.py": TEXT + "# padding\n"})
         checkout.run_shell(f"cdg init --thread web/{name} && cdg sync")
     with cluster.open_replica("web/one") as stale, cluster.open_replica("web/one") as fresh:
         for replica in (stale, fresh):

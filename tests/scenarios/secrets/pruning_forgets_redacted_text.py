@@ -12,14 +12,14 @@ import time
 
 from support.case import IS_CONTROL, list_files_containing, run_comparison
 from support.local_cluster import Cluster
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 SECRET = "Zq81xk0PLm3vvT7wRb52"
 
 
 def compute_results():
     cluster = Cluster()
-    checkout = Checkout("alice", cluster.variables, {"app.py": "import os\n"})
+    checkout = UserCheckout("alice", cluster.variables, {"app.py": "import os\n"})
     checkout.run_cdg("init", "--thread", "web/earlier")
     checkout.run_cdg("sync")
     checkout.run_cdg("init", "--thread", "web/current")
@@ -33,7 +33,7 @@ def compute_results():
     checkout.run_shell("git restore app.py")
     print(checkout.run_cdg("sync").stdout, checkout.run_cdg("status").stdout)
     time.sleep(5)
-    clone = Checkout("clone", cluster.variables)
+    clone = UserCheckout("clone", cluster.variables)
     cluster.run_command("clone", "web/current", clone.root)
     print(clone.read_file("app.py"))
     return {"clone_has_secret": False, "nodes_have_secret": False}, {

@@ -15,7 +15,7 @@ import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 SECRET = "Qm7xT2pLw9Rk4ZsB"
 
@@ -23,7 +23,7 @@ SECRET = "Qm7xT2pLw9Rk4ZsB"
 def redact_offline():
     cluster = Cluster()
     cluster.run_command("login")
-    alice = Checkout("alice", {}, {"main.py": "import os\n"})
+    alice = UserCheckout("alice", {}, {"main.py": "import os\n"})
     alice.run_cdg("init", "--thread", "shop/first")
     alice.run_cdg("sync")
     cluster.kill_nodes()
@@ -43,7 +43,7 @@ def redact_offline():
 def redact_deleted_thread():
     cluster = Cluster()
     cluster.write_messages("shop/other", [f"Copy of {SECRET}"])
-    alice = Checkout("alice", cluster.variables, {"main.py": "import os\n"})
+    alice = UserCheckout("alice", cluster.variables, {"main.py": "import os\n"})
     alice.run_cdg("init", "--thread", "shop/first")
     alice.send_hook("UserPromptSubmit", prompt=f"Log in with {SECRET}")
     alice.run_cdg("sync")

@@ -14,7 +14,7 @@ import sys
 import time
 
 from support.case import IS_CONTROL, ROOT, list_files_containing, run_comparison, wait_until
-from support.network_cluster import Checkout, Host, create_repository
+from support.network_cluster import Host, HostCheckout, create_repository
 from support.network_paths import limit_upload
 from support.node_faults import get_metrics, start_cluster
 
@@ -25,7 +25,7 @@ def list_copies():
     cluster, host = start_cluster(ROOT, shard_count=1), Host(20)
     limit_upload(host, "40mbit")
     directory = create_repository(ROOT / "checkout", {"a.txt": "a\n"})
-    checkout = Checkout(directory, cluster.variables, host)
+    checkout = HostCheckout(directory, cluster.variables, host)
 
     def wait_for_upload():
         assert wait_until(lambda: "all acknowledged" in checkout.run_command("status").stdout), (

@@ -11,7 +11,7 @@ The client reads with `read_files`, syncs, calls `stat_file`, and writes at the 
 from support.case import IS_CONTROL, run_check
 from support.local_cluster import Cluster
 from support.replicas import RpcError
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 TEXT = "für-Jörg-Müller\nlimit = 100\nretries = 3\n"
 
@@ -19,7 +19,7 @@ TEXT = "für-Jörg-Müller\nlimit = 100\nretries = 3\n"
 def check_behavior():
     cluster = Cluster()
     for name in ("bob", "alice"):
-        checkout = Checkout(name, cluster.variables, {"a.py": TEXT})
+        checkout = UserCheckout(name, cluster.variables, {"a.py": TEXT})
         checkout.run_shell(f"cdg init --thread web/{name} && cdg sync")
     with cluster.open_replica("web/bob") as replica:
         replica.call_method("sync")

@@ -16,7 +16,7 @@ import urllib.request
 from support.case import IS_CONTROL, list_files_containing, run_comparison, wait_until
 from support.directories import read_cluster_files
 from support.local_cluster import Cluster
-from support.user_checkouts import Checkout
+from support.user_checkouts import UserCheckout
 
 SECRET = "Qm7xT2pLw9Rk4ZsB"
 
@@ -43,8 +43,8 @@ def send_request(cluster, path, body=None):
 
 def compute_results():
     cluster = Cluster()
-    alice = Checkout("alice", cluster.variables, {"settings.py": f"KEY={SECRET}\n"})
-    bob = Checkout("bob", cluster.variables, origin=alice)
+    alice = UserCheckout("alice", cluster.variables, {"settings.py": f"KEY={SECRET}\n"})
+    bob = UserCheckout("bob", cluster.variables, origin=alice)
     for checkout in (alice, bob):
         checkout.run_cdg("init", "--thread", f"shop/{checkout.root.name}")
         checkout.run_cdg("sync")

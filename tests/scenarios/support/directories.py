@@ -7,7 +7,8 @@ import time
 import uuid
 
 from support.case import ROOT, find_binary, wait_until
-from support.local_cluster import Cluster, start_process
+from support.cluster_commands import start_process
+from support.local_cluster import Cluster
 
 THREAD = "shop/task"
 SECRET = "Qm7xT2pLw9Rk4ZsB"

@@ -1,14 +1,13 @@
 """A cluster on loopback."""
 
 import itertools
-import json
 import os
 import random
 import socket
-import subprocess
 from pathlib import Path
 
-from support.case import ROOT, find_binary, require_trigger, wait_until
+from support.case import ROOT, require_trigger
+from support.cluster_commands import ClusterCommands, start_process
 from support.replicas import Replica, RpcError
 
 allocated_ports = set()
@@ -29,16 +28,7 @@ def allocate_address():
     raise RuntimeError("no free port")
 
 
-def start_process(arguments, variables=None, **options):
-    return subprocess.Popen(
-        [find_binary(), *map(str, arguments)],
-        env=os.environ | (variables or {}),
-        text=True,
-        **options,
-    )
-
-
-class Cluster:
+class Cluster(ClusterCommands):
     def __init__(
         self,
         name="cluster",
@@ -67,21 +57,6 @@ class Cluster:
             self.variables["CDG_TOKEN"] = "drill-" + self.variables["CDG_TOKEN"]
         self.start_nodes(*self.addresses)
         self.require_health()
-
-    def start_command(self, *arguments, variables=None, **options):
-        return start_process(
-            arguments,
-            self.variables | (variables or {}),
-            stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
-            **options,
-        )
-
-    def run_command(self, *arguments, check=True, timeout_s=90, **options):
-        process = self.start_command(*arguments, **options)
-        stdout, stderr = process.communicate(timeout=timeout_s)
-        assert not check or process.returncode == 0, f"cdg {arguments}: {stderr}"
-        return subprocess.CompletedProcess(arguments, process.returncode, stdout, stderr)
 
     def start_nodes(self, *node_ids):
         for node_id in node_ids:
@@ -112,25 +87,6 @@ class Cluster:
         )
         self.start_nodes(node_id)
         self.require_health()
-
-    def get_status(self, *options):
-        return json.loads(
-            self.run_command("cluster", "status", "--json", *options, check=False).stdout or "{}"
-        )
-
-    def is_healthy(self):
-        status = self.get_status()
-        return status.get("healthy") is True or "healthy" in status.values()
-
-    def require_health(self):
-        assert wait_until(self.is_healthy, 60), "the cluster is not healthy after 60 s"
-
-    def create_token(self, user, role):
-        return {
-            "CDG_TOKEN": self.run_command(
-                "token", "create", "--user", user, "--role", role
-            ).stdout.strip()
-        }
 
     def restore_backup(self, name, backup_directory, *options):
         self.kill_nodes()

@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 from support.case import CDG, run_checked, wait_until
+from support.cluster_commands import ClusterCommands
 from support.directories import Directory
 
 
@@ -99,7 +100,7 @@ class Node(Host):
         self.process.wait()
 
 
-class Cluster:
+class NetworkCluster(ClusterCommands):
     def __init__(self, directory, shard_count=16, node_count=3, should_start=True):
         self.directory = directory / "cluster"
         self.nodes = [Node(i, self.directory / f"node-{i}") for i in range(1, node_count + 1)]
@@ -123,29 +124,7 @@ class Cluster:
     def start_nodes(self):
         for node in self.nodes:
             node.start_process()
-        assert self.wait_until_healthy(), "cluster is not healthy after start"
-
-    def run_command(self, *arguments, variables=None, timeout_s=120, **options):
-        return subprocess.run(
-            [CDG, *map(str, arguments)],
-            capture_output=True,
-            text=True,
-            env=os.environ | self.variables | (variables or {}),
-            timeout=timeout_s,
-            **options,
-        )
-
-    def get_status(self, *arguments):
-        return json.loads(
-            self.run_command("cluster", "status", "--json", *arguments).stdout or "{}"
-        )
-
-    def wait_until_healthy(self, timeout_s=60):
-        def check_health():
-            status = self.get_status()
-            return status.get("healthy") is True or "healthy" in status.values()
-
-        return wait_until(check_health, timeout_s, 0.2)
+        self.require_health()
 
     def find_host(self, thread):
         def query_host():
@@ -154,25 +133,13 @@ class Cluster:
 
         return wait_until(query_host)
 
-    def create_token(self, user, *roles, options=()):
-        result = self.run_command(
-            "token",
-            "create",
-            "--json",
-            "--user",
-            user,
-            *[a for r in roles for a in ("--role", r)],
-            *options,
-        )
-        return json.loads(result.stdout)["token"]
-
 
 def create_repository(directory, files):
     Directory(directory).create_first_commit(files)
     return directory
 
 
-class Checkout(Directory):
+class HostCheckout(Directory):
     """A directory on `host`, whose author has its name."""
 
     def __init__(self, directory, variables, host=None):

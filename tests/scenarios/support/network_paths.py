@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from support.case import run_checked, wait_until
-from support.network_cluster import Checkout, Node, create_repository
+from support.network_cluster import HostCheckout, Node, create_repository
 
 
 def limit_upload(host, rate, queue_ms=100):
@@ -63,7 +63,7 @@ def generate_text(byte_count, seed=0):
 
 
 def start_thread(directory, cluster, thread, files, host=None):
-    checkout = Checkout(create_repository(directory, files), cluster.variables, host)
+    checkout = HostCheckout(create_repository(directory, files), cluster.variables, host)
     checkout.run_command("init", "--thread", thread)
     return checkout
 
@@ -79,7 +79,13 @@ def is_listening(ip, port):
 def start_site_node(cluster, index=4, settings=""):
     site = Node(index, cluster.directory / f"node-{index}")
     result = cluster.run_command(
-        "cluster", "add-node", "--no-replicas", site.address, "--cluster-dir", cluster.directory
+        "cluster",
+        "add-node",
+        "--no-replicas",
+        site.address,
+        "--cluster-dir",
+        cluster.directory,
+        check=False,
     )
     assert result.returncode == 0, result.stderr
     path = site.directory / "cdg.toml"

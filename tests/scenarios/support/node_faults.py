@@ -14,7 +14,7 @@ import time
 import urllib.request
 
 from support.case import run_checked
-from support.network_cluster import Cluster, mount_tmpfs
+from support.network_cluster import NetworkCluster, mount_tmpfs
 from support.replicas import Replica, RpcError
 
 mount_points = []
@@ -22,7 +22,7 @@ mount_points = []
 
 def start_cluster(directory, node_count=3, shard_count=6, disk_sizes_mib=()):
     """Start a cluster. Node i gets a tmpfs of disk_sizes_mib[i - 1] MiB, if that is given."""
-    cluster = Cluster(directory, shard_count, node_count, should_start=False)
+    cluster = NetworkCluster(directory, shard_count, node_count, should_start=False)
     for node, size_mib in zip(cluster.nodes, disk_sizes_mib, strict=False):
         staging_directory = shutil.move(node.directory, directory / "staging")
         mount_tmpfs(node.directory, size_mib)

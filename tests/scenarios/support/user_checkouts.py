@@ -3,7 +3,7 @@
 from support.directories import Directory
 
 
-class Checkout(Directory):
+class UserCheckout(Directory):
     """A git repository with one commit of `files`, or a git clone of the checkout `origin`."""
 
     def __init__(self, name, variables, files=None, origin=None):

@@ -11,7 +11,7 @@ text in 5,000 deltas.
 # ///
 
 from support.case import IS_CONTROL, ROOT, run_check, run_checked
-from support.network_cluster import Cluster, Host
+from support.network_cluster import Host, NetworkCluster
 from support.network_paths import generate_text
 from support.replicas import Replica, RpcError
 
@@ -19,7 +19,7 @@ DELTA_COUNT = 5000 if IS_CONTROL else 20_000
 
 
 def check_behavior(directory):
-    cluster, laptop = Cluster(directory), Host(10)
+    cluster, laptop = NetworkCluster(directory), Host(10)
     host = cluster.find_host("shop/task")
     rule = f"ip saddr {laptop.ip} ip daddr {host.ip} meta length > 1400 drop"
     run_checked(

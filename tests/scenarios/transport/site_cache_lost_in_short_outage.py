@@ -11,7 +11,7 @@ outage lasts 5 s.
 import time
 
 from support.case import IS_CONTROL, ROOT, require_trigger, run_check
-from support.network_cluster import Cluster, cut_links, list_pairs
+from support.network_cluster import NetworkCluster, cut_links, list_pairs
 from support.network_paths import generate_text, get_traffic_mb, start_site_node
 from support.replicas import Replica
 
@@ -19,7 +19,7 @@ OUTAGE_S = 5 if IS_CONTROL else 18
 
 
 def check_behavior(directory):
-    cluster = Cluster(directory)
+    cluster = NetworkCluster(directory)
     site = start_site_node(cluster)
     author = Replica(directory / "author", "shop/task", cluster.variables)
     author.call_method("append_message", role="tool", text=generate_text(10_000_000))

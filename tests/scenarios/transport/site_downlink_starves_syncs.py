@@ -13,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.case import IS_CONTROL, ROOT, run_check
-from support.network_cluster import Cluster
+from support.network_cluster import NetworkCluster
 from support.network_paths import generate_text, limit_download, start_site_node
 from support.replicas import Replica, RpcError
 
@@ -21,7 +21,7 @@ CLIENT_COUNT = 30
 
 
 def check_behavior(directory):
-    cluster = Cluster(directory)
+    cluster = NetworkCluster(directory)
     site = start_site_node(cluster)
     variables, readers = (
         cluster.variables | ({} if IS_CONTROL else {"CDG_SERVER": site.address}),

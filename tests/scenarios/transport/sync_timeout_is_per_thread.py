@@ -12,14 +12,14 @@ import random
 import time
 
 from support.case import IS_CONTROL, ROOT, require_trigger, run_check
-from support.network_cluster import Cluster, Host
+from support.network_cluster import Host, NetworkCluster
 from support.network_paths import limit_upload, start_thread
 
 TIMEOUT_S = 3
 
 
 def check_behavior(directory):
-    cluster, laptop = Cluster(directory), Host(10)
+    cluster, laptop = NetworkCluster(directory), Host(10)
     checkout = start_thread(
         directory / "repository", cluster, "shop/task-0", {"a.txt": "text\n"}, laptop
     )

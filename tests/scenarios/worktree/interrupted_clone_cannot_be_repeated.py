@@ -9,8 +9,8 @@ import subprocess
 import time
 
 from support.case import IS_CONTROL, ROOT, require_trigger, run_check
+from support.cluster_commands import start_process
 from support.directories import THREAD, create_repository, start_cluster
-from support.local_cluster import start_process
 
 FILE_COUNT = 900
 

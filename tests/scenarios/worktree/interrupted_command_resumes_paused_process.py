@@ -17,8 +17,8 @@ import sys
 from pathlib import Path
 
 from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
+from support.cluster_commands import start_process
 from support.directories import create_repository
-from support.local_cluster import start_process
 
 GIT_WRAPPER = f"""#!/bin/sh
 if grep -qs 'FLOCK.*WRITE' /proc/$PPID/fdinfo/*; then
