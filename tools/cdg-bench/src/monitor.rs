@@ -145,6 +145,8 @@ fn read_counters() -> Result<Counters> {
     for (name, value) in [
         ("received_bytes", get_maximum(&interfaces, 0)),
         ("sent_bytes", get_maximum(&interfaces, 8)),
+        ("received_packets", get_maximum(&interfaces, 1)),
+        ("sent_packets", get_maximum(&interfaces, 9)),
         ("disk_written_bytes", get_maximum(&disks, 6) * SECTOR_BYTES),
         ("disk_busy_ms", get_maximum(&disks, 9)),
         ("page_fault_count", page_fault_count),

@@ -126,6 +126,8 @@ fn describe_resources(machines: &[&[Interval]], window: (f64, f64)) -> Value {
         "thread_cores": BTreeMap::from_iter(thread_cores),
         "sent_mb_per_s": get_rate("sent_bytes", 1e-3),
         "received_mb_per_s": get_rate("received_bytes", 1e-3),
+        "sent_packets_per_s": get_rate("sent_packets", 1e3),
+        "received_packets_per_s": get_rate("received_packets", 1e3),
         "disk_written_mb_per_s": get_rate("disk_written_bytes", 1e-3),
         "disk_busy_percent": get_rate("disk_busy_ms", 100.0),
         "page_faults_per_s": get_rate("page_fault_count", 1e3),
