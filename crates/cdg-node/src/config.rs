@@ -6,7 +6,6 @@ use cdg_host::HostConfig;
 use cdg_storage::{DiskFile, StorageConfig};
 
 const DEFAULT_LINK_WINDOW_BYTES: u64 = 64 << 20;
-const TINY_CHAINED_ENTRY_BYTES: usize = 256;
 
 #[derive(Clone)]
 pub struct NodeConfig {
@@ -41,10 +40,7 @@ impl NodeConfig {
             storage: StorageConfig::new_tiny(),
             restart_marker: None,
             max_link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
-            replication: cdg_replication::Config {
-                min_chained_entry_bytes: TINY_CHAINED_ENTRY_BYTES,
-                ..replication
-            },
+            replication,
         }
     }
 }

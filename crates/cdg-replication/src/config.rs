@@ -66,8 +66,6 @@ pub struct Config {
     pub max_retained_bytes: usize,
     /// Unsynced or unapplied bytes above which the node reports overload.
     pub max_pending_bytes: usize,
-    /// A follower passes on an entry of this size to the other one, while its leader has a backlog.
-    pub min_chained_entry_bytes: usize,
     pub transfer_chunk_bytes: usize,
     /// Rate limit of all incoming shard transfers together.
     pub transfer_bytes_per_tick: usize,
@@ -92,7 +90,6 @@ impl Config {
             shard_count: DEFAULT_SHARD_COUNT,
             max_retained_bytes: 48 << 20,
             max_pending_bytes: 128 << 20,
-            min_chained_entry_bytes: MIN_BACKLOG_ENTRY_BYTES,
             transfer_chunk_bytes: 1 << 20,
             transfer_bytes_per_tick: 48 << 20,
             lost_node_ticks: 5 * 60 * 1000 / TICK_INTERVAL_MS,

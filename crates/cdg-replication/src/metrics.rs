@@ -22,9 +22,6 @@ pub struct Metrics {
     pub transfer_count: u64,
     /// Counter: bytes received by shard transfers.
     pub transfer_bytes: u64,
-    /// Counter: bytes of entries that a follower was asked to pass on for this leader.
-    #[serde(default)]
-    pub chained_bytes: u64,
     /// Counter: replicas that finished recovery by the operator's command.
     pub forced_recovery_count: u64,
     /// The forced recoveries that have excluded members from the quorum.

@@ -12,7 +12,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
-use bytes::Bytes;
 use cdg_wire::Version;
 
 use crate::config::{
@@ -261,10 +260,6 @@ impl Peers {
         }
     }
 
-    pub fn has_backlog(&self) -> bool {
-        self.has_backlog
-    }
-
     /// See [`crate::Replication::set_backlog`].
     pub fn set_backlog(&mut self, has_backlog: bool) {
         if !mem::replace(&mut self.has_backlog, has_backlog) || has_backlog {
@@ -325,10 +320,6 @@ impl Peers {
                 .max(session.last_ping.round_trip_ms)
         };
         self.list_live_sessions().filter_map(get_round_trip).min()
-    }
-
-    pub fn get_round_trip_ms(&self, node: NodeId) -> Option<u64> {
-        self.get_live_session(node)?.round_trips.get_median()
     }
 
     pub fn mark_disconnected(&mut self, node: NodeId) {
@@ -431,46 +422,24 @@ impl Peers {
             return;
         }
         let lane = envelope.message.get_lane();
-        let needs_own_packet = envelope.message.get_max_payload_bytes() >= MIN_SHARED_PAYLOAD_BYTES;
+        let payload_bytes = envelope.message.get_max_payload_bytes();
+        let needs_own_packet = payload_bytes >= MIN_SHARED_PAYLOAD_BYTES;
         if needs_own_packet {
             self.finish_packet(node, lane);
         }
-        self.record_backlog_entry(node, envelope);
+        if self.has_backlog
+            && lane == Lane::Log
+            && payload_bytes >= MIN_BACKLOG_ENTRY_BYTES
+            && let Some(peer) = self.peers.get_mut(&node)
+        {
+            peer.is_receiving_backlog = true;
+        }
         let Some(packet) = self.open_packet(node, lane) else {
             return;
         };
         write_envelope(packet, envelope);
         if needs_own_packet || packet.get_byte_count() >= TARGET_PACKET_BYTES {
             self.finish_packet(node, lane);
-        }
-    }
-
-    /// Returns a packet for `node` that holds only `envelope`, without its last `omitted_bytes`, which
-    /// must be one payload. Another node delivers it.
-    pub fn encode_packet_prefix(
-        &mut self,
-        node: NodeId,
-        envelope: &Envelope,
-        omitted_bytes: usize,
-    ) -> Option<Bytes> {
-        self.get_session_mut(node)?;
-        self.record_backlog_entry(node, envelope);
-        let mut packet = VectoredBuffer::default();
-        self.write_packet_header(node, &mut packet);
-        write_envelope(&mut packet, envelope);
-        let mut parts = packet.take_parts();
-        let last_part = parts.last_mut()?;
-        last_part.truncate(last_part.len() - omitted_bytes);
-        Some(parts.concat().into())
-    }
-
-    fn record_backlog_entry(&mut self, node: NodeId, envelope: &Envelope) {
-        if self.has_backlog
-            && envelope.message.get_lane() == Lane::Log
-            && envelope.message.get_max_payload_bytes() >= MIN_BACKLOG_ENTRY_BYTES
-            && let Some(peer) = self.peers.get_mut(&node)
-        {
-            peer.is_receiving_backlog = true;
         }
     }
 
@@ -536,38 +505,32 @@ impl Peers {
 
     /// Returns the packet under construction. One that stays without messages is a handshake.
     fn open_packet(&mut self, node: NodeId, lane: Lane) -> Option<&mut VectoredBuffer> {
-        let packet = &mut self.peers.get_mut(&node)?.packets[lane as usize];
+        let peer = self.peers.get_mut(&node)?;
+        let packet = &mut peer.packets[lane as usize];
         if packet.is_empty() {
-            let mut packet = mem::take(packet);
-            self.write_packet_header(node, &mut packet);
-            self.peers.get_mut(&node)?.packets[lane as usize] = packet;
+            let (sender, session) = (self.config.node_id, peer.session.as_ref());
+            let get_incarnation = |node| self.incarnations.get(&node).copied().unwrap_or_default();
+            let has_table =
+                session.is_some_and(|session| session.acknowledged_version == self.table_version);
+            let header = Header {
+                versions: self.versions,
+                sender,
+                address: &self.config.seeds[&sender],
+                incarnation: get_incarnation(sender),
+                receiver_incarnation: get_incarnation(node),
+                conditions: self.conditions,
+                has_backlog: peer.is_receiving_backlog,
+                adopted_version: session.map_or(0, |session| session.adopted_version),
+                table_version: self.table_version,
+                incarnations: if has_table {
+                    IncarnationTable::new()
+                } else {
+                    self.incarnations.clone()
+                },
+            };
+            write_header(&mut packet.inline, &self.config, node, &header);
             self.has_open_packets = true;
         }
-        Some(&mut self.peers.get_mut(&node)?.packets[lane as usize])
-    }
-
-    /// `node` must be a peer.
-    fn write_packet_header(&self, node: NodeId, packet: &mut VectoredBuffer) {
-        let peer = &self.peers[&node];
-        let (sender, session) = (self.config.node_id, peer.session.as_ref());
-        let has_table =
-            session.is_some_and(|session| session.acknowledged_version == self.table_version);
-        let header = Header {
-            versions: self.versions,
-            sender,
-            address: &self.config.seeds[&sender],
-            incarnation: self.get_incarnation(sender),
-            receiver_incarnation: self.get_incarnation(node),
-            conditions: self.conditions,
-            has_backlog: peer.is_receiving_backlog,
-            adopted_version: session.map_or(0, |session| session.adopted_version),
-            table_version: self.table_version,
-            incarnations: if has_table {
-                IncarnationTable::new()
-            } else {
-                self.incarnations.clone()
-            },
-        };
-        write_header(&mut packet.inline, &self.config, node, &header);
+        Some(packet)
     }
 }

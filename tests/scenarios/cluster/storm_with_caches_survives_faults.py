@@ -1,11 +1,11 @@
-"""A storm through caches, head views and a replication chain loses nothing and reads no wrong text.
+"""A storm through caches and head views loses nothing and reads no wrong text.
 
 Each inserted character is unique, so each replica's own text gives the order of its characters.
 """
 
 # /// cases
 # kill_host = { duration_s = 15, needs = ["tc"] }
-# cut_chain = { duration_s = 15, needs = ["tc"] }
+# cut_followers = { duration_s = 15, needs = ["tc"] }
 # ///
 
 import base64
@@ -96,9 +96,9 @@ def rejoin_thread(replica, barrier):
 
 
 def inject_faults(cluster, host, cache, fault):
-    """Apply `fault` once the host uses a chain, and then kill `cache`."""
-    has_chain = wait_until(lambda: read_metric(host, "chained_bytes_total"), 10, 0.005)
-    require_trigger(has_chain, "the host has used no chain")
+    """Apply `fault` once the host has a backlog of uploads, and then kill `cache`."""
+    has_backlog = wait_until(lambda: read_metric(host, "backlog_bytes") > 1 << 20, 10, 0.005)
+    require_trigger(has_backlog, "the host has had no backlog of uploads")
     if fault == "kill_host":
         host.kill_process()
         restore = host.start_process

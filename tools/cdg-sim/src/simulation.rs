@@ -169,10 +169,6 @@ fn simulate_seed(seed: u64) -> Result<SeedReport, Violation> {
             sum_metric(|node| node.host.cursor_mismatch_count),
         ),
         (
-            "chained_bytes",
-            sum_metric(|node| node.replication.chained_bytes),
-        ),
-        (
             "remote_validations",
             sum_metric(|node| node.host.remote_validation_count),
         ),

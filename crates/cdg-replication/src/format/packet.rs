@@ -50,8 +50,7 @@ const FORCE_RECOVER: u8 = 9;
 const PING: u8 = 10;
 const PONG: u8 = 11;
 const DISK_USAGE: u8 = 12;
-/// From cluster version 4.
-const CHAINED_APPEND: u8 = 13;
+// Tag 13 is retired.
 
 /// The bits from here on hold the distance from version 3 to the sender's latest version.
 const LATEST_VERSION_SHIFT: u32 = 20;
@@ -130,7 +129,6 @@ pub(crate) enum Message {
         command_id: u64,
     },
     DiskUsage(DiskUsage),
-    ChainedAppend(ChainedAppend),
     Ping(Ping),
     Pong {
         time_ms: u64,
@@ -189,14 +187,6 @@ pub(crate) struct Chunk {
     pub remainder: Option<TransferRange>,
 }
 
-/// A leader's packet for `tail`, which the receiver forwards.
-pub(crate) struct ChainedAppend {
-    pub tail: NodeId,
-    pub prefix: Bytes,
-    /// The entry whose payload completes the packet, and the size of that payload.
-    pub payload: Option<(LogPosition, usize)>,
-}
-
 /// The keepalive.
 #[derive(Default)]
 pub(crate) struct Ping {
@@ -242,7 +232,6 @@ impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::Raft { message, .. } if message.msg_type == MessageType::MsgAppend => Lane::Log,
-            Self::ChainedAppend(_) => Lane::Log,
             Self::Chunk(_) | Self::NoChunk { .. } => Lane::Transfer,
             _ => Lane::Control,
         }
@@ -273,7 +262,6 @@ impl Message {
             Self::NoChunk { .. } => NO_CHUNK,
             Self::ForceRecover { .. } => FORCE_RECOVER,
             Self::DiskUsage(_) => DISK_USAGE,
-            Self::ChainedAppend(_) => CHAINED_APPEND,
             Self::Ping(_) => PING,
             Self::Pong { .. } => PONG,
         }
@@ -360,14 +348,6 @@ pub(crate) fn write_envelope(buffer: &mut VectoredBuffer, envelope: &Envelope) {
         | Message::NoChunk { request_id: value }
         | Message::ForceRecover { command_id: value }
         | Message::Pong { time_ms: value } => write_varint(output, *value),
-        Message::ChainedAppend(append) => {
-            write_varint(output, append.tail);
-            write_option(output, append.payload, |output, (position, byte_count)| {
-                write_position(output, position);
-                write_varint(output, byte_count as u64);
-            });
-            buffer.write_payload(&append.prefix);
-        }
         Message::DiskUsage(usage) => usage.encode(output),
         Message::Ping(ping) => {
             write_varint(output, ping.time_ms);
@@ -517,16 +497,6 @@ fn read_message(reader: &mut Reader, packet: &Bytes, tag: u8) -> DecodeResult<Me
         FORCE_RECOVER => Message::ForceRecover {
             command_id: reader.read_varint()?,
         },
-        CHAINED_APPEND => Message::ChainedAppend(ChainedAppend {
-            tail: read_node(reader)?,
-            payload: read_option(reader, |reader| {
-                Ok((read_position(reader)?, reader.read_u32()? as usize))
-            })?,
-            prefix: match reader.read_bytes()? {
-                [] => return Err(DecodeError::Invalid("empty chained packet")),
-                prefix => packet.slice_ref(prefix),
-            },
-        }),
         DISK_USAGE => Message::DiskUsage(DiskUsage::decode(reader)?),
         PING => Message::Ping(Ping {
             time_ms: reader.read_varint()?,

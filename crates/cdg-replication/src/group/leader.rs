@@ -12,7 +12,6 @@ use raft::eraftpb::{Entry, Message as RaftMessage, MessageType};
 use raft::{Progress, ProgressState, StateRole};
 
 use super::Group;
-use super::chain::Chain;
 use super::log::MAX_INFLIGHT_APPENDS;
 use super::route::Health;
 use super::witness::WitnessTimer;
@@ -54,8 +53,6 @@ pub(super) struct Leadership {
     pub recent_commit_index: u64,
     /// When the last large entry stops making the leader broadcast its commits.
     broadcast_end_tick: u64,
-    pub chain: Option<Chain>,
-    pub next_chain_tick: u64,
     pub next_handover_tick: u64,
     pub witness_timer: WitnessTimer,
     /// What the last announcement said; `None` when an announcement is due.
@@ -88,7 +85,6 @@ impl Group {
             leadership.broadcast_end_tick = context.tick + COMMIT_BROADCAST_TICKS;
             self.raft.skip_bcast_commit(false);
         }
-        self.start_chain(context, payload.len());
         self.append_entry(Entry {
             data: payload,
             ..Entry::default()
@@ -217,7 +213,6 @@ impl Group {
 
     pub(super) fn tick_leader(&mut self, context: &Context) {
         self.tick_witnesses(context);
-        self.tick_chain(context);
         let health = self.compute_health(context);
         let Some(leadership) = &mut self.leadership else {
             return;
@@ -310,7 +305,6 @@ impl Group {
         if leadership.announced_health.is_none() {
             self.announce(context);
         }
-        self.check_chain(context);
         for node in self
             .replicas
             .list_nodes()

@@ -8,7 +8,6 @@
 //! log records, messages and outputs.
 
 mod balance;
-mod chain;
 mod configuration;
 mod divergence;
 mod election;

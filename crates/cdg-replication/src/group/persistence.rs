@@ -165,7 +165,6 @@ impl Group {
         self.shrink_probes(0);
         let is_from_voter = self.replicas.voters.contains(&self.raft.id) || self.is_witness();
         let mut messages = mem::take(&mut self.raft.msgs);
-        let mut chained_appends = Vec::new();
         for mut message in messages.drain(..) {
             let sequence = match message.msg_type {
                 MessageType::MsgAppendResponse
@@ -200,17 +199,10 @@ impl Group {
                         is_from_voter,
                         is_for_witness,
                     };
-                    if let Some(middle) = self.find_chain_middle(&message) {
-                        chained_appends.push((middle, message, roles));
-                        continue;
-                    }
                     Message::Raft { message, roles }
                 }
             };
             context.send_after_sync(sequence, peer, self.create_envelope(message));
-        }
-        for (middle, message, roles) in chained_appends {
-            self.send_chained_append(context, middle, message, roles);
         }
         self.raft.msgs = messages;
     }

@@ -89,7 +89,6 @@ impl Replication {
                 (message.from, message.to) = (peer, context.config.node_id);
                 group.handle_raft_message(context, message, roles);
             }
-            Message::ChainedAppend(append) => group.handle_chained_append(context, append),
             Message::Announcement(announcement) => {
                 group.handle_announcement(context, peer, announcement)
             }

@@ -157,11 +157,6 @@ fn list_node_counters(metrics: &NodeMetrics, counters: &Counters) -> Vec<Sample>
             replication.transfer_count,
         ),
         (
-            "chained_bytes_total",
-            "Bytes of entries that one follower passed on to the other for this leader",
-            replication.chained_bytes,
-        ),
-        (
             "shard_transfer_bytes_total",
             "Bytes received by shard transfers and repairs",
             replication.transfer_bytes,

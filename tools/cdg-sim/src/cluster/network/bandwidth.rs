@@ -67,6 +67,7 @@ struct FlowState {
     /// Each segment's size, with the arrival time of its acknowledgement.
     in_flight: VecDeque<(usize, Duration)>,
     in_flight_bytes: usize,
+    last_write_time: Option<Duration>,
 }
 
 pub(super) struct Bandwidth {
@@ -75,6 +76,8 @@ pub(super) struct Bandwidth {
     flows: BTreeMap<Flow, FlowState>,
     /// The time at which each queue is empty.
     idle_times: BTreeMap<Queue, Duration>,
+    /// The writes between nodes and clients. The events of one flow and instant share one.
+    pub client_write_count: u64,
 }
 
 impl Bandwidth {
@@ -85,6 +88,7 @@ impl Bandwidth {
             one_way_delay,
             flows: BTreeMap::new(),
             idle_times: BTreeMap::new(),
+            client_write_count: 0,
         }
     }
 
@@ -98,6 +102,8 @@ impl Bandwidth {
     ) {
         let state = self.flows.entry(flow).or_default();
         state.unsent.push_back((byte_count, event));
+        let is_new_write = state.last_write_time.replace(scheduler.now) != Some(scheduler.now);
+        self.client_write_count += u64::from(is_new_write && !matches!(flow, Flow::Peer { .. }));
         while self.send_segment(scheduler, flow) {}
     }
 

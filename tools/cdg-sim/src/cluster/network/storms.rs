@@ -65,7 +65,8 @@ struct Outcome {
     uploaded_bytes: u64,
     refusal_count: u64,
     remote_validation_count: u64,
-    chained_bytes: u64,
+    /// The socket writes between nodes and replicas, until the last acknowledgement.
+    write_count: u64,
     /// What the nodes have sent to replicas.
     downloaded_bytes: u64,
     /// How often a cache has left a source, and how many replicas have left their caches.
@@ -300,7 +301,8 @@ fn run_storm_in_threads(
             sockets.extend(opened.map(|(connection, socket)| (connection, (index, socket))));
         }
         let environment = &mut cluster.environment;
-        (environment.network.bandwidth.as_mut().unwrap()).advance(&mut environment.scheduler);
+        let bandwidth = environment.network.bandwidth.as_mut().unwrap();
+        bandwidth.advance(&mut environment.scheduler);
 
         let (Some(elapsed_ms), [live, replicas @ ..]) =
             (now_ms.checked_sub(start_ms), &mut replicas[..])
@@ -321,6 +323,7 @@ fn run_storm_in_threads(
         }
         if is_uploading {
             (outcome.acknowledged_ms, outcome.ready_ms) = (elapsed_ms, elapsed_ms);
+            outcome.write_count = bandwidth.client_write_count;
         } else if storm.ends_with_uploads {
             break;
         } else if replicas
@@ -339,7 +342,6 @@ fn run_storm_in_threads(
     for metrics in cluster.list_metrics() {
         outcome.uploaded_bytes += metrics.host.uploaded_bytes;
         outcome.remote_validation_count += metrics.host.remote_validation_count;
-        outcome.chained_bytes += metrics.replication.chained_bytes;
         outcome.refusal_count += metrics.host.refusal_count;
         outcome.downloaded_bytes += metrics.host.downloaded_bytes;
     }
@@ -402,7 +404,7 @@ fn followers_validate_the_uploads_of_a_busy_host() {
 }
 
 #[test]
-fn host_sends_one_copy_until_a_follower_fails() {
+fn failed_follower_delays_no_commit() {
     let storm = Storm {
         replica_count: 60,
         keystroke_count: 10_000,
@@ -412,11 +414,8 @@ fn host_sends_one_copy_until_a_follower_fails() {
         ends_with_uploads: true,
     };
     let outcome = run_storm(storm, 0, |_| {});
-    assert!(
-        outcome.chained_bytes > outcome.uploaded_bytes * 9 / 10,
-        "{outcome:?}"
-    );
-    let link_ms = outcome.uploaded_bytes * 1000 / storm.link_bytes_per_second;
+    // The host sends two copies of each upload.
+    let link_ms = 2 * outcome.uploaded_bytes * 1000 / storm.link_bytes_per_second;
     assert!(outcome.acknowledged_ms < link_ms * 3 / 2, "{outcome:?}");
     for follower_index in 0..2 {
         let mut is_stopped = false;
@@ -438,12 +437,11 @@ fn host_sends_one_copy_until_a_follower_fails() {
                 }
             },
         );
-        // A silent follower delays the commits by at most three ticks.
         assert!(
-            faulty.live_ms < outcome.live_ms + 400,
+            faulty.live_ms < outcome.live_ms + 100,
             "{faulty:?}; {outcome:?}"
         );
-        assert!(faulty.acknowledged_ms < 2 * link_ms + 400, "{faulty:?}");
+        assert!(faulty.acknowledged_ms < link_ms + 400, "{faulty:?}");
     }
 }
 
@@ -482,8 +480,8 @@ fn small_storms_do_not_wait_for_a_large_one() {
     };
     let outcome = run_storm_in_threads(storm, &threads, 0, 0, |_| {}, |_, _| {});
     assert_eq!(outcome.refusal_count, 0);
-    let link_ms = outcome.uploaded_bytes * 1000 / storm.link_bytes_per_second;
-    assert!(outcome.acknowledged_ms < 2 * link_ms, "{outcome:?}");
+    let link_ms = 2 * outcome.uploaded_bytes * 1000 / storm.link_bytes_per_second;
+    assert!(outcome.acknowledged_ms < link_ms * 3 / 2, "{outcome:?}");
     for &acknowledged_ms in outcome.thread_acknowledged_ms.values().skip(1) {
         assert!(
             acknowledged_ms < outcome.acknowledged_ms * 9 / 10,
