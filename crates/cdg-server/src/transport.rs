@@ -16,6 +16,8 @@ use crate::tls::Tls;
 
 /// Covers the TLS handshake and authentication of an accepted connection.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Lets one piece of an upload or download leave in one system call. The buffer holds only unsent records.
+pub(crate) const MAX_TLS_BUFFER_BYTES: usize = 320 << 10;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;

@@ -33,14 +33,13 @@ use crate::forwarding::{PayloadSender, REPORT_INTERVAL, RequestForwarder, accept
 use crate::refusal::create_retry_refusal;
 use crate::tls::Tls;
 use crate::transport::{
-    HANDSHAKE_TIMEOUT, Stream, Transport, limit_unsent_bytes, run_with_timeout,
+    HANDSHAKE_TIMEOUT, MAX_TLS_BUFFER_BYTES, Stream, Transport, limit_unsent_bytes,
+    run_with_timeout,
 };
 use crate::write_buffer::WriteBuffer;
 
 const TLS_HANDSHAKE_RECORD_TYPE: u8 = 0x16;
 const HTTP2_PREFACE_START: u8 = b'P';
-/// Lets one turn of a download leave in one system call. The buffer holds only unsent records.
-const MAX_TLS_BUFFER_BYTES: usize = 320 << 10;
 const MAX_INLINE_BYTES_PER_WRITE: usize = 256 * 1024;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -28,7 +28,7 @@ use tokio::net::TcpStream;
 
 use super::PeerContext;
 use crate::secret::MemberSecrets;
-use crate::transport::Stream;
+use crate::transport::{MAX_TLS_BUFFER_BYTES, Stream};
 use crate::{ClusterId, NodeAddress};
 
 /// Its version also covers the replicated values, because any follower can become their host.
@@ -61,10 +61,11 @@ pub(super) async fn authenticate_outbound(
 ) -> io::Result<Stream> {
     let (tls_binding, stream): (_, Stream) = match &context.tls {
         Some(tls) => {
-            let stream = tls
+            let mut stream = tls
                 .connector
                 .connect(address.get_server_name(), socket)
                 .await?;
+            (stream.get_mut().1).set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
             (export_tls_binding(stream.get_ref().1)?, Box::new(stream))
         }
         None => ([0; 32], Box::new(socket)),
