@@ -79,11 +79,13 @@ pub enum Output {
 pub enum Lane {
     Control,
     Log,
+    /// The appends of groups with large entries in flight.
+    Backlog,
     Transfer,
 }
 
 impl Lane {
-    pub const ALL: [Lane; 3] = [Lane::Control, Lane::Log, Lane::Transfer];
+    pub const ALL: [Lane; 4] = [Lane::Control, Lane::Log, Lane::Backlog, Lane::Transfer];
 }
 
 /// Store which keys these applied entries wrote, together with the applied state.

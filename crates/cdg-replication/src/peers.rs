@@ -260,6 +260,10 @@ impl Peers {
         }
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
     /// See [`crate::Replication::set_backlog`].
     pub fn set_backlog(&mut self, has_backlog: bool) {
         if !mem::replace(&mut self.has_backlog, has_backlog) || has_backlog {
@@ -270,7 +274,7 @@ impl Peers {
             let peer = self.peers.get_mut(&node).expect("the node is a peer");
             if mem::take(&mut peer.is_receiving_backlog) {
                 // This header follows the backlog's last entry.
-                self.open_packet(node, Lane::Log);
+                self.open_packet(node, Lane::Backlog);
             }
         }
     }
@@ -417,18 +421,22 @@ impl Peers {
 
     /// Queues `envelope`. Without a session it is dropped, and a handshake is sent instead.
     pub fn send(&mut self, node: NodeId, envelope: &Envelope) {
+        self.send_on_lane(node, envelope.message.get_lane(), envelope);
+    }
+
+    /// As [`Self::send`], but on `lane` instead of the message's default one.
+    pub fn send_on_lane(&mut self, node: NodeId, lane: Lane, envelope: &Envelope) {
         if self.get_session_mut(node).is_none() {
             self.open_packet(node, Lane::Control);
             return;
         }
-        let lane = envelope.message.get_lane();
         let payload_bytes = envelope.message.get_max_payload_bytes();
         let needs_own_packet = payload_bytes >= MIN_SHARED_PAYLOAD_BYTES;
         if needs_own_packet {
             self.finish_packet(node, lane);
         }
         if self.has_backlog
-            && lane == Lane::Log
+            && lane == Lane::Backlog
             && payload_bytes >= MIN_BACKLOG_ENTRY_BYTES
             && let Some(peer) = self.peers.get_mut(&node)
         {

@@ -53,6 +53,8 @@ pub(super) struct Leadership {
     pub recent_commit_index: u64,
     /// When the last large entry stops making the leader broadcast its commits.
     broadcast_end_tick: u64,
+    /// The followers whose appends travel on [`crate::Lane::Backlog`].
+    pub backlog_followers: Vec<NodeId>,
     pub next_handover_tick: u64,
     pub witness_timer: WitnessTimer,
     /// What the last announcement said; `None` when an announcement is due.

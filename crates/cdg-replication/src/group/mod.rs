@@ -14,6 +14,7 @@ mod election;
 mod erasure;
 mod forced_quorum;
 mod journal;
+mod lanes;
 mod leader;
 mod log;
 mod persistence;

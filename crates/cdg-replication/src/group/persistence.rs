@@ -14,7 +14,7 @@ use crate::format::packet::{Message, TransferOffer};
 use crate::format::record::Change;
 use crate::history::History;
 use crate::replica_set::LogPosition;
-use crate::{JournalAppend, Output};
+use crate::{JournalAppend, Lane, Output};
 
 pub(super) struct Persistence {
     /// The last recorded term and vote.
@@ -199,6 +199,11 @@ impl Group {
                         is_from_voter,
                         is_for_witness,
                     };
+                    if self.is_backlog_append(context, &message) {
+                        let envelope = self.create_envelope(Message::Raft { message, roles });
+                        context.peers.send_on_lane(peer, Lane::Backlog, &envelope);
+                        continue;
+                    }
                     Message::Raft { message, roles }
                 }
             };
