@@ -21,8 +21,10 @@ const BACKLOG_TIMEOUT_MS: u64 = 1500;
 /// and from its followers.
 const HOST_BYTES_PER_MS: usize = 20_000;
 const FOLLOWER_BYTES_PER_MS: usize = 50_000;
-/// After this time, that rate doubles in each interval, so that endless uploads starve no download.
-const MIN_RATE_DURATION_MS: u64 = 2000;
+/// After these times, that rate doubles in each interval, so that endless uploads starve no download.
+/// A host with a slow link needs the longer one for a storm.
+const HOST_RATE_DURATION_MS: u64 = 5000;
+const FOLLOWER_RATE_DURATION_MS: u64 = 2000;
 const DOUBLING_INTERVAL_MS: u64 = 500;
 const MAX_DOUBLING_COUNT: u64 = 8;
 /// A late tick grants no more than this time's budget.
@@ -87,13 +89,13 @@ impl LoadState {
             )
         });
         if self.is_busy || self.is_receiving_backlog {
-            let doubling_count = (now_ms - start_ms)
-                .saturating_sub(MIN_RATE_DURATION_MS)
-                .div_ceil(DOUBLING_INTERVAL_MS);
-            let bytes_per_ms = match self.is_busy {
-                true => HOST_BYTES_PER_MS,
-                false => FOLLOWER_BYTES_PER_MS,
+            let (bytes_per_ms, duration_ms) = match self.is_busy {
+                true => (HOST_BYTES_PER_MS, HOST_RATE_DURATION_MS),
+                false => (FOLLOWER_BYTES_PER_MS, FOLLOWER_RATE_DURATION_MS),
             };
+            let doubling_count = (now_ms - start_ms)
+                .saturating_sub(duration_ms)
+                .div_ceil(DOUBLING_INTERVAL_MS);
             let byte_count = bytes_per_ms * interval_ms.min(MAX_TICK_INTERVAL_MS) as usize;
             self.limit = Some(DownloadLimit {
                 start_ms,

@@ -18,6 +18,9 @@ const TURN_COUNT: usize = 8;
 /// Downloads through caches may use this many times the budget of a busy node. One copy of the files
 /// parts then keeps up with the uploads, and replicas store it while their cores are idle.
 const BUSY_CACHED_COST_DIVISOR: usize = 4;
+/// Such a turn costs at least this much of that budget. References are small, but each write of them
+/// costs several packets, so a session gets those of many uploads at once.
+const MIN_BUSY_CACHED_TURN_BYTES: usize = 32 << 10;
 /// With this many sessions, other clients of a cache probably need the same blocks.
 const MIN_SHARING_SESSION_COUNT: u64 = 16;
 
@@ -173,8 +176,8 @@ impl Distributor {
             if let Some((connection, priority)) = self.scheduler.pop_large_download()
                 && (priority == Priority::Files || self.leave_transcript_queue(connection))
             {
-                let sent_bytes = self.serve_turn(context, threads, connection, priority)
-                    / self.get_cost_divisor(context, threads, connection);
+                let sent_bytes = self.serve_turn(context, threads, connection, priority);
+                let sent_bytes = self.compute_turn_cost(context, threads, connection, sent_bytes);
                 self.scheduler.record_large_turn(sent_bytes);
                 large_bytes += sent_bytes;
             }
@@ -190,23 +193,26 @@ impl Distributor {
         })
     }
 
-    /// Returns how many of the bytes for `connection` count as one in the budget of large downloads.
-    fn get_cost_divisor(
+    /// Returns what `sent_bytes` for `connection` count as in the budget of large downloads.
+    fn compute_turn_cost(
         &self,
         context: &Context,
         threads: &ThreadTable,
         connection: ConnectionId,
+        sent_bytes: usize,
     ) -> usize {
         match self.downloads.get(&connection) {
-            Some(download) if download.blocks.is_some() => match context.admission.is_busy() {
-                true => BUSY_CACHED_COST_DIVISOR,
-                false => 1,
-            },
+            Some(download) if download.blocks.is_some() => {
+                match sent_bytes > 0 && context.admission.is_busy() {
+                    true => (sent_bytes / BUSY_CACHED_COST_DIVISOR).max(MIN_BUSY_CACHED_TURN_BYTES),
+                    false => sent_bytes,
+                }
+            }
             // A relaying node gets each payload once for all its sessions.
             Some(download) if download.credit.is_relayed() => {
-                threads[download.thread].sessions.len().isqrt()
+                sent_bytes / threads[download.thread].sessions.len().isqrt()
             }
-            _ => 1,
+            _ => sent_bytes,
         }
     }
 

@@ -201,9 +201,17 @@ fn run_sync(cluster: &mut Cluster, link: Link, store: &mut MemoryStore) -> (u64,
 
 /// Starts a cluster with the limits of a real one, which `configure` may change.
 pub(super) fn start_cluster(seed: u64, configure: impl Fn(&mut NodeConfig)) -> Cluster {
+    start_sharded_cluster(seed, 3, configure)
+}
+
+pub(super) fn start_sharded_cluster(
+    seed: u64,
+    shard_count: u32,
+    configure: impl Fn(&mut NodeConfig),
+) -> Cluster {
     let mut cluster = Cluster::new(ClusterOptions {
         seed,
-        shard_count: 3,
+        shard_count,
         ..ClusterOptions::default()
     });
     for node in cluster.list_nodes() {

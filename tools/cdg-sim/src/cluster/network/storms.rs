@@ -20,7 +20,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use rand::prelude::*;
 
 use super::bandwidth::Bandwidth;
-use super::slow_links::start_cluster;
+use super::slow_links::{start_cluster, start_sharded_cluster};
 use crate::cluster::caches::Caches;
 use crate::cluster::{
     CacheOptions, Cluster, Notification, SocketEvent, StopMode, format_address, get_cache_address,
@@ -223,19 +223,18 @@ fn run_cached_storm(
     inject_faults: impl FnMut(&mut Cluster, u64),
 ) -> Outcome {
     let threads = vec![STORM_THREAD.to_owned(); storm.replica_count as usize];
-    run_storm_in_threads(storm, &threads, seed, cache_count, configure, inject_faults)
+    let cluster = start_cluster(seed, configure);
+    run_storm_in_threads(storm, &threads, cluster, cache_count, inject_faults)
 }
 
 /// `threads` has the thread of each replica. Several threads need `ends_with_uploads`.
 fn run_storm_in_threads(
     storm: Storm,
     threads: &[String],
-    seed: u64,
+    mut cluster: Cluster,
     cache_count: usize,
-    configure: impl Fn(&mut NodeConfig),
     mut inject_faults: impl FnMut(&mut Cluster, u64),
 ) -> Outcome {
-    let mut cluster = start_cluster(seed, configure);
     let options = CacheOptions {
         cache_count,
         ..CacheOptions::default()
@@ -381,6 +380,33 @@ fn uploads_go_first_and_live_edits_pass_a_storm() {
 }
 
 #[test]
+fn live_edits_of_another_shard_do_not_wait_for_the_backlog() {
+    let storm = Storm {
+        replica_count: 80,
+        keystroke_count: 50_000,
+        transcript_bytes: 570_000,
+        encoding_ms: 0,
+        link_bytes_per_second: 250_000_000,
+        ends_with_uploads: true,
+    };
+    let shard_count = 6;
+    let mut cluster = start_sharded_cluster(0, shard_count, |_| {});
+    let mut locate_thread = |name: &str| {
+        let shard = get_thread_shard(&name.parse().unwrap(), shard_count);
+        (shard, cluster.get_node(1).unwrap().get_leader(shard))
+    };
+    let (live_shard, live_host) = locate_thread(STORM_THREAD);
+    let thread = (0..100).map(|index| format!("storm/{index}")).find(|name| {
+        let (shard, host) = locate_thread(name);
+        shard != live_shard && host == live_host
+    });
+    let threads = vec![thread.unwrap(); storm.replica_count as usize];
+    let outcome = run_storm_in_threads(storm, &threads, cluster, 0, |_, _| {});
+    println!("{outcome:?}");
+    assert!(outcome.live_ms < 50, "{outcome:?}");
+}
+
+#[test]
 fn followers_validate_the_uploads_of_a_busy_host() {
     let storm = Storm {
         replica_count: 40,
@@ -478,7 +504,7 @@ fn small_storms_do_not_wait_for_a_large_one() {
         link_bytes_per_second: 200_000_000,
         ends_with_uploads: true,
     };
-    let outcome = run_storm_in_threads(storm, &threads, 0, 0, |_| {}, |_, _| {});
+    let outcome = run_storm_in_threads(storm, &threads, start_cluster(0, |_| {}), 0, |_, _| {});
     assert_eq!(outcome.refusal_count, 0);
     let link_ms = 2 * outcome.uploaded_bytes * 1000 / storm.link_bytes_per_second;
     assert!(outcome.acknowledged_ms < link_ms * 3 / 2, "{outcome:?}");

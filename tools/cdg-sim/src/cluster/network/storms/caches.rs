@@ -174,3 +174,22 @@ fn measure_cached_storms() {
         println!("four are {condition:?}: {outcome:?}");
     }
 }
+
+#[test]
+fn busy_host_batches_the_references_of_each_session() {
+    let storm = Storm {
+        replica_count: 160,
+        link_bytes_per_second: 250_000_000,
+        ends_with_uploads: true,
+        ..STORM
+    };
+    let (cached, direct) = (
+        run_cached_storm(storm, 0, CACHE_COUNT, |_| {}, |_, _| {}),
+        run_storm(storm, 0, |_| {}),
+    );
+    println!("{cached:?}; direct {direct:?}");
+    assert!(
+        cached.write_count < direct.write_count,
+        "{cached:?}; direct {direct:?}"
+    );
+}
