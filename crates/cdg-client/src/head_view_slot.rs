@@ -10,6 +10,7 @@ use parking_lot::{Condvar, Mutex};
 const RETENTION_TIME: Duration = Duration::from_secs(30);
 
 type MismatchCallback = Box<dyn FnOnce() + Send>;
+type RequestListener = Box<dyn FnOnce(HeadViewKey) + Send>;
 
 #[derive(Default)]
 struct State {
@@ -18,15 +19,26 @@ struct State {
     view: Option<Arc<HeadView>>,
     /// What a replica has started to read in the present catch-up.
     requested_key: Option<HeadViewKey>,
+    on_request: Option<RequestListener>,
+    /// When the last read ended that began a replica's reliance on a view.
+    read_time: Option<Instant>,
     expiry_time: Option<Instant>,
     on_mismatch: Option<MismatchCallback>,
     is_disabled: bool,
 }
 
+impl State {
+    fn is_request_pending(&self) -> bool {
+        let is_answered =
+            |key| (self.view.as_ref()).is_some_and(|view| view.key.has_same_files(key));
+        self.is_expected && (self.requested_key.as_ref()).is_some_and(|key| !is_answered(key))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct HeadViewSlot {
     state: Mutex<State>,
-    request_signal: Condvar,
+    change_signal: Condvar,
 }
 
 impl HeadViewSlot {
@@ -46,6 +58,7 @@ impl HeadViewSlot {
 
     pub fn set_view_expected(&self, is_expected: bool) {
         self.state.lock().is_expected = is_expected;
+        self.change_signal.notify_all();
     }
 
     pub fn get_view(&self) -> Option<Arc<HeadView>> {
@@ -61,31 +74,47 @@ impl HeadViewSlot {
         if !state.is_disabled {
             (state.view, state.on_mismatch) = (Some(view.into()), Some(on_mismatch));
             state.expiry_time = None;
+            self.change_signal.notify_all();
         }
     }
 
-    pub fn request_view(&self, key: HeadViewKey) {
+    /// `on_request` gets the next request. A fetch serves only one.
+    pub fn set_request_listener(&self, on_request: RequestListener) {
         let mut state = self.state.lock();
-        if state.is_expected {
-            state.requested_key = Some(key);
-            self.request_signal.notify_all();
-        }
+        (state.on_request, state.requested_key) = (Some(on_request), None);
     }
 
-    pub fn wait_for_request(&self, timeout: Duration) -> Option<HeadViewKey> {
+    /// Returns whether the view of `key` is being fetched.
+    pub fn request_view(&self, key: HeadViewKey) -> bool {
+        let state = &mut *self.state.lock();
+        if let Some(on_request) = state.on_request.take_if(|_| state.is_expected) {
+            on_request(state.requested_key.insert(key.clone()).clone());
+        }
+        state.is_request_pending() && state.requested_key == Some(key)
+    }
+
+    pub fn wait_for_requested_view(&self, timeout: Duration) {
         let mut state = self.state.lock();
-        (self.request_signal).wait_while_for(
+        (self.change_signal).wait_while_for(
             &mut state,
-            |state| state.requested_key.is_none(),
+            |state| state.is_request_pending(),
             timeout,
         );
-        state.requested_key.clone()
+    }
+
+    pub fn record_read(&self) {
+        self.state.lock().read_time = Some(Instant::now());
+    }
+
+    pub fn get_read_time(&self) -> Option<Instant> {
+        self.state.lock().read_time
     }
 
     pub fn finish_catch_up(&self) {
         let mut state = self.state.lock();
-        (state.is_expected, state.requested_key) = (false, None);
+        (state.is_expected, state.requested_key, state.on_request) = (false, None, None);
         (state.expiry_time).get_or_insert_with(|| Instant::now() + RETENTION_TIME);
+        self.change_signal.notify_all();
     }
 
     /// Drops the view, and refuses later ones.

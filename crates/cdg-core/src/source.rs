@@ -46,8 +46,16 @@ pub trait Source {
         false
     }
 
-    /// Asks for the view of `key`, with any cursor. It must not wait.
-    fn request_head_view(&self, _key: HeadViewKey) {}
+    /// Asks for the view of `key`, with any cursor. Returns at once whether it is being fetched.
+    fn request_head_view(&self, _key: HeadViewKey) -> bool {
+        false
+    }
+
+    /// Returns when the requested view has arrived or its fetch has failed, or after `timeout`.
+    fn wait_for_head_view(&self, _timeout: std::time::Duration) {}
+
+    /// Called when a read of many files has ended, if it is the first that relies on an unconfirmed view.
+    fn record_head_view_read(&self) {}
 
     /// Returns the blocks last written as `name`. A missing or damaged block causes a rebuild.
     fn open_snapshot(&mut self, name: &str) -> Option<Box<dyn BlockSource>>;

@@ -7,25 +7,49 @@ use cdg_core::HeadViewStatus;
 use super::Replica;
 use crate::Error;
 
-/// If the owner has run no background work for this long, the next read or write confirms the view.
+/// If the owner has run no background work for this long after a read, the next read or write confirms the view.
 const MAX_UNCONFIRMED_TIME: Duration = Duration::from_secs(10);
 
-/// The merges wait for the transcripts, whose download needs the same core, if those will arrive within this time.
-const MAX_TRANSCRIPT_DELAY: Duration = Duration::from_millis(2500);
-/// Their rate is unknown for this long.
-const MIN_RATE_WINDOW: Duration = Duration::from_millis(300);
+/// Transcripts that arrive at this rate keep a core busy, so the merges wait for them.
+const MIN_BUSY_BYTES_PER_SECOND: f64 = 20e6;
+const RATE_WINDOW: Duration = Duration::from_millis(300);
+const MAX_TRANSCRIPT_DELAY: Duration = Duration::from_secs(5);
 
-/// Returns whether a download that has reduced `start_bytes` to `pending_bytes` in `elapsed` ends soon.
-fn is_download_ending(elapsed: Duration, start_bytes: u64, pending_bytes: u64) -> bool {
-    let fraction = 1.0 - pending_bytes as f64 / start_bytes.max(pending_bytes).max(1) as f64;
-    pending_bytes > 0
-        && (elapsed < MIN_RATE_WINDOW || elapsed < MAX_TRANSCRIPT_DELAY.mul_f64(fraction))
+/// Measures the download of transcripts, from the first step of background work on.
+struct TranscriptRate {
+    start_time: Instant,
+    /// When the present window began, and the pending bytes then.
+    window_start: (Instant, u64),
+    was_last_window_busy: bool,
+}
+
+impl TranscriptRate {
+    fn new(now: Instant, pending_bytes: u64) -> Self {
+        Self {
+            start_time: now,
+            window_start: (now, pending_bytes),
+            was_last_window_busy: true,
+        }
+    }
+
+    /// Returns whether the merges should wait.
+    fn update(&mut self, now: Instant, pending_bytes: u64) -> bool {
+        let (window_time, window_bytes) = self.window_start;
+        if now >= window_time + RATE_WINDOW {
+            let min_bytes = MIN_BUSY_BYTES_PER_SECOND * (now - window_time).as_secs_f64();
+            self.was_last_window_busy =
+                window_bytes.saturating_sub(pending_bytes) as f64 >= min_bytes;
+            self.window_start = (now, pending_bytes);
+        }
+        pending_bytes > 0
+            && self.was_last_window_busy
+            && now < self.start_time + MAX_TRANSCRIPT_DELAY
+    }
 }
 
 #[derive(Default)]
 pub(super) struct HeadViewMonitor {
-    /// When background work first found an unconfirmed read, and the pending transcript bytes then.
-    first_step: Option<(Instant, u64)>,
+    transcript_rate: Option<TranscriptRate>,
     /// The last refresh at which no read was unconfirmed.
     confirmed_time: Option<Instant>,
     has_reported_mismatch: bool,
@@ -48,10 +72,9 @@ impl Replica {
     /// As [`Self::confirm_head_view`], for one file. Returns false if there is none, or if it is too early.
     pub(crate) fn confirm_next_file_view(&mut self) -> Result<bool, Error> {
         let pending_bytes = self.get_store().get_counts()?.pending_transcript_bytes;
-        let first_step = &mut self.head_view_monitor.first_step;
-        let (time, start_bytes) =
-            *first_step.get_or_insert_with(|| (Instant::now(), pending_bytes));
-        if is_download_ending(time.elapsed(), start_bytes, pending_bytes) {
+        let (now, rate) = (Instant::now(), &mut self.head_view_monitor.transcript_rate);
+        let rate = rate.get_or_insert_with(|| TranscriptRate::new(now, pending_bytes));
+        if rate.update(now, pending_bytes) {
             return Ok(false);
         }
         let result = self.document.confirm_next_file_view();
@@ -64,8 +87,15 @@ impl Replica {
         let confirmed_time = self.head_view_monitor.confirmed_time.get_or_insert(now);
         if status.unconfirmed_file_count == 0 {
             *confirmed_time = now;
-            self.head_view_monitor.first_step = None;
-        } else if now >= *confirmed_time + MAX_UNCONFIRMED_TIME {
+            self.head_view_monitor.transcript_rate = None;
+            return Ok(());
+        }
+        // On a busy machine the read itself can take longer than the limit.
+        let read_time = (self.document.get_source().get_head_view_slot()).get_read_time();
+        if now
+            >= read_time.map_or(*confirmed_time, |time| time.max(*confirmed_time))
+                + MAX_UNCONFIRMED_TIME
+        {
             self.confirm_head_view()?;
         }
         Ok(())
@@ -102,12 +132,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn merges_wait_only_for_a_download_that_ends_soon() {
-        let is_ending = |elapsed_ms, pending_bytes| {
-            is_download_ending(Duration::from_millis(elapsed_ms), 1000, pending_bytes)
+    fn merges_wait_only_while_transcripts_arrive_quickly() {
+        let start_time = Instant::now();
+        let mut rate = TranscriptRate::new(start_time, 900_000_000);
+        let mut is_waiting = |elapsed_ms, pending_mb: u64| {
+            let now = start_time + Duration::from_millis(elapsed_ms);
+            rate.update(now, pending_mb * 1_000_000)
         };
-        assert!(is_ending(100, 1000) && is_ending(1000, 500) && is_ending(2400, 1));
-        assert!(!is_ending(100, 0) && !is_ending(1000, 900) && !is_ending(2500, 1));
-        assert!(!is_ending(400, 2000));
+        assert!(is_waiting(100, 900), "the rate is unknown");
+        assert!(is_waiting(300, 880));
+        assert!(!is_waiting(600, 876), "the download is slow");
+        assert!(is_waiting(900, 850), "it has recovered");
+        assert!(!is_waiting(1000, 0), "it has ended");
+        assert!(!is_waiting(5000, 100), "the longest delay has passed");
     }
 }

@@ -48,8 +48,16 @@ impl Source for Store {
         self.get_head_view_slot().get_view()
     }
 
-    fn request_head_view(&self, key: HeadViewKey) {
-        self.get_head_view_slot().request_view(key);
+    fn request_head_view(&self, key: HeadViewKey) -> bool {
+        self.get_head_view_slot().request_view(key)
+    }
+
+    fn wait_for_head_view(&self, timeout: std::time::Duration) {
+        self.get_head_view_slot().wait_for_requested_view(timeout);
+    }
+
+    fn record_head_view_read(&self) {
+        self.get_head_view_slot().record_read();
     }
 
     fn is_head_view_expected(&self) -> bool {

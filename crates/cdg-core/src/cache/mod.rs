@@ -15,6 +15,7 @@ mod snapshot_names;
 mod snapshots;
 mod splice_rows;
 mod sweep;
+mod view_wait;
 mod weave_cache;
 mod weaves;
 

@@ -149,15 +149,13 @@ impl<S: Source> Document<S> {
 
     /// The largest merges come first, so that the others reuse their memory, and the largest other files
     /// last, so that they stay cached.
-    fn visit_finished_weaves(
+    pub(super) fn visit_finished_weaves(
         &mut self,
         mut weaves: WeaveGroup,
         visit: &mut impl FnMut(&mut Self, WeaveGroup) -> Result<bool>,
     ) -> Result<bool> {
-        // Each moment for which the largest merges wait lets their head view arrive.
-        let is_view_expected = self.is_head_view_expected();
         weaves.sort_by_cached_key(|(_, cached)| {
-            let sign = if cached.weave.has_unmerged_runs() && !is_view_expected {
+            let sign = if cached.weave.has_unmerged_runs() {
                 1
             } else {
                 -1

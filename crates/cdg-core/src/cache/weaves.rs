@@ -83,7 +83,7 @@ impl<S: Source> Document<S> {
                     || cached.weave.get_total_bytes() >= MIN_RETAINED_BYTES
                     || cached.needs_snapshot(options))
         };
-        self.visit_weave_groups(states, clocks, |document, mut group| {
+        self.visit_weave_groups_with_view(states, clocks, |document, mut group| {
             document.update_head_view();
             for (_, cached) in &mut group {
                 document.attach_head_view(cached.file, &mut cached.weave);

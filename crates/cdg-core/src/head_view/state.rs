@@ -54,6 +54,8 @@ pub(crate) struct HeadViewUsage {
     /// The used files of the views that have been freed.
     released_file_count: usize,
     pub(super) has_mismatch: Arc<AtomicBool>,
+    /// Whether the source is fetching the view for the read that starts next.
+    pub is_requested: bool,
     /// The last offered view, and the delta count at which it was found inapplicable, if it was.
     pub(super) last_offer: Option<(Arc<HeadView>, Option<u64>)>,
 }

@@ -34,11 +34,11 @@ impl<S: Source> Document<S> {
     }
 
     /// Announces a read of many files. Their view can arrive while the small ones are read.
-    pub(crate) fn request_head_view(&self, version: &[DeltaId]) {
+    pub(crate) fn request_head_view(&mut self, version: &[DeltaId]) {
         if self.is_head_view_expected() {
             let version = self.index.graph.reduce_frontier(version);
             let key = HeadViewKey::new(&self.index, (0, 0), version);
-            self.loader.source.request_head_view(key);
+            self.head_view.is_requested = self.loader.source.request_head_view(key);
         }
     }
 

@@ -165,11 +165,12 @@ impl<S: Source> Document<S> {
         read: impl Fn(&mut FileReader<'_>) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let clock = self.check_out(version)?;
+        let states = paths.iter().map(|path| self.tree.get_text_file(path));
+        let states = states.collect::<Result<_>>()?;
         if paths.len() >= MIN_BULK_READ_FILE_COUNT {
             self.request_head_view(version);
         }
-        let states = paths.iter().map(|path| self.tree.get_text_file(path));
-        self.map_text_files(states.collect::<Result<_>>()?, clock, read)
+        self.map_text_files(states, clock, read)
     }
 
     /// Reads a text file or a binary file. A redacted binary file is empty.

@@ -15,6 +15,7 @@ mod redaction;
 mod revivals;
 mod snapshots;
 mod transcript;
+mod view_waits;
 
 use bytes::Bytes;
 use cdg_core::{Document, MAIN_BRANCH, MemorySource, Result, Transaction, Unit, Writer};

@@ -1,7 +1,7 @@
 //! Computes and serves head views while many replicas catch up with one thread.
 //!
-//! Two nodes with a replica of the thread's shard each run a *merger* process on their local log. The
-//! replicas compare the two hashes. A node starts a merger only once the requests of replicas show that
+//! Up to three nodes with a replica of the thread's shard each run a *merger* process on their local log.
+//! A replica needs equal hashes from two. A node starts a merger only once the requests of replicas show that
 //! it saves them `head_view_min_deltas` together, and no request of a sync ever waits for one.
 
 mod process;
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_client::sync::head_views::protocol::{
-    CatchUp, HeadViewRequest, Merger, MergerState, Operation, PAGE_BYTES,
+    CatchUp, HeadViewRequest, MAX_MERGING_NODE_COUNT, Merger, MergerState, Operation, PAGE_BYTES,
 };
 use cdg_host::read_end_offset;
 use cdg_wire::{AccessRole, Identity, Refusal, ThreadName, get_thread_shard};
@@ -43,7 +43,7 @@ const MAX_THREAD_COUNT: usize = 1024;
 /// A merger without requests for this long yields to that of another thread.
 const MIN_EVICTED_IDLE_TIME: Duration = Duration::from_secs(3);
 /// The longest time for which a request waits for the merger.
-const POLL_TIMEOUT: Duration = Duration::from_millis(150);
+const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 /// Fewer deltas are live edits, which do not outdate a view.
 const MIN_BULK_DELTA_COUNT: u64 = 5_000;
 
@@ -60,17 +60,11 @@ fn encode_json(response: impl Serialize) -> Bytes {
     (serde_json::to_vec(&response).expect("responses are serializable")).into()
 }
 
-/// Returns the encoded result of `get_state`. If `is_waiting`, it first waits while that is a merge.
-async fn wait_for_view(
-    state: &ThreadState,
-    is_waiting: bool,
-    get_state: impl Fn(&Views) -> MergerState,
-) -> Bytes {
+/// Waits while the result of `get_state` is a merge, and returns it encoded.
+async fn wait_for_view(state: &ThreadState, get_state: impl Fn(&Views) -> MergerState) -> Bytes {
     let mut views = state.views.subscribe();
-    if is_waiting {
-        let has_ended = |views: &Views| get_state(views) != MergerState::Merging;
-        timeout(POLL_TIMEOUT, views.wait_for(has_ended)).await.ok();
-    }
+    let has_ended = |views: &Views| get_state(views) != MergerState::Merging;
+    timeout(POLL_TIMEOUT, views.wait_for(has_ended)).await.ok();
     encode_json(get_state(&views.borrow()))
 }
 
@@ -111,18 +105,14 @@ impl HeadViewService {
         }
         Ok(match request.operation {
             Operation::ListMergers => encode_json(self.list_mergers(&thread).await?),
-            Operation::Poll {
-                catch_up,
-                waits_for_view,
-            } => {
+            Operation::Poll { catch_up } => {
                 let state = self.record_catch_up(&thread, catch_up).await?;
-                wait_for_view(&state, waits_for_view, Views::get_head_state).await
+                encode_json(state.views.borrow().get_head_state())
             }
             Operation::BuildView {
                 catch_up,
                 key,
                 has_cursor,
-                waits_for_view,
             } => {
                 let state = self.record_catch_up(&thread, catch_up).await?;
                 let request = ViewRequest { key, has_cursor };
@@ -130,7 +120,7 @@ impl HeadViewService {
                 if get_state(&state.views.borrow()) == MergerState::Merging {
                     state.request_view(&request);
                 }
-                wait_for_view(&state, waits_for_view, get_state).await
+                wait_for_view(&state, get_state).await
             }
             Operation::Read { hash, offset } => {
                 let state = self.threads.lock().get(&thread).cloned();
@@ -156,7 +146,7 @@ impl HeadViewService {
         })
     }
 
-    /// Returns two running members with a replica of the thread, the followers first. Nodes that agree
+    /// Returns two or three running members with a replica of the thread, the followers first. Nodes that agree
     /// on the shard's state return the same list.
     async fn list_mergers(&self, thread: &ThreadName) -> Result<Vec<Merger>, Refusal> {
         if self.config.limits.head_view_min_deltas == 0 {
@@ -177,7 +167,8 @@ impl HeadViewService {
                 let address = Some(node.get_address(node_id)?.to_owned());
                 Some(Merger { node_id, address })
             });
-            Some(Vec::from_iter(mergers.take(2))).filter(|mergers| mergers.len() == 2)
+            Some(Vec::from_iter(mergers.take(MAX_MERGING_NODE_COUNT)))
+                .filter(|mergers| mergers.len() >= 2)
         };
         Ok(self
             .inbox

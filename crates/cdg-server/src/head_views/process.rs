@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 
 use super::HeadViewService;
 use super::thread_state::ThreadState;
-use super::wire::{Input, read_message, write_message};
+use super::wire::{Input, MergerSettings, Output, read_message, write_message};
 use crate::worker::WorkerHandle;
 
 /// A merger that accepts no input for this long is killed.
@@ -31,12 +31,21 @@ impl HeadViewService {
         state: &Arc<ThreadState>,
         inputs: &Receiver<Input>,
     ) -> io::Result<()> {
+        let (shard, own_id) = (
+            get_thread_shard(thread, self.config.shard_count),
+            self.config.node_id,
+        );
+        let leader = (self.inbox).call_node(move |node| node.get_leader(shard));
+        let settings = MergerSettings {
+            thread: thread.to_string(),
+            is_host: runtime.block_on(leader).map_err(io::Error::other)? == Some(own_id),
+        };
         let command = (self.create_command)();
         let mut worker = WorkerHandle::start(
             command,
             &self.config,
             &self.directory,
-            thread,
+            settings,
             WORKER_TIMEOUT,
         )?;
         tracing::info!(%thread, worker_pid = worker.child.id(), "started a merger process");
@@ -44,7 +53,9 @@ impl HeadViewService {
         socket.set_read_timeout(None)?;
         std::thread::scope(|scope| {
             std::thread::Builder::new().spawn_scoped(scope, || {
-                while let Ok(output) = read_message(&mut socket) {
+                while let Ok(output) = read_message::<Output>(&mut socket) {
+                    let (log_offset, is_head) = (output.key.cursor.0, output.is_head);
+                    tracing::info!(%thread, log_offset, is_head, "built a head view");
                     self.counters.head_views.increment();
                     state.publish_view(output);
                 }

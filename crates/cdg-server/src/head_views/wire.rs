@@ -17,6 +17,13 @@ use serde::{Deserialize, Serialize};
 /// Above a page of the log that ends with the largest chunk.
 const MAX_MESSAGE_BYTES: usize = 128 << 20;
 
+#[derive(Serialize, Deserialize)]
+pub(super) struct MergerSettings {
+    pub thread: String,
+    /// Whether the node hosts the thread.
+    pub is_host: bool,
+}
+
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ViewRequest {
     pub key: HeadViewKey,

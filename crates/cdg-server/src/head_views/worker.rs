@@ -13,12 +13,12 @@ use cdg_delta::{BlobId, Chunk};
 use cdg_graph::DeltaId;
 use cdg_wire::ThreadName;
 
-use super::wire::{Input, Output, ViewRequest, read_message, write_message};
+use super::wire::{Input, MergerSettings, Output, ViewRequest, read_message, write_message};
 use super::{MAX_REQUEST_COUNT, MIN_BULK_DELTA_COUNT};
 use crate::worker::{WorkerSettings, read_settings};
 
-/// The node's threads then get 90% of any core that they need.
-const NICE_INCREMENT: i32 = 10;
+/// The host's threads, which validate the uploads, then get 90% of any core that they need.
+const HOST_NICE_INCREMENT: i32 = 10;
 /// The largest file limits what more threads could gain.
 const MAX_THREAD_COUNT: usize = 8;
 const MAX_QUEUED_INPUT_COUNT: usize = 8;
@@ -79,14 +79,16 @@ struct Merger {
 
 /// Serves a node over standard input and output. The process exits when the node closes them.
 pub fn run_merger_worker() -> io::Result<()> {
-    let settings: WorkerSettings<String> = read_settings()?;
+    let settings: WorkerSettings<MergerSettings> = read_settings()?;
     // Threads inherit the priority of the one that starts them.
-    rustix::process::nice(NICE_INCREMENT)?;
+    if settings.argument.is_host {
+        rustix::process::nice(HOST_NICE_INCREMENT)?;
+    }
     let (sender, inputs) = sync_channel(MAX_QUEUED_INPUT_COUNT);
     std::thread::Builder::new().spawn(move || forward_inputs(&sender))?;
     let source = ManifestSource {
         config: (settings.config.create_client_config()).map_err(io::Error::other)?,
-        thread: settings.argument.parse().map_err(io::Error::other)?,
+        thread: settings.argument.thread.parse().map_err(io::Error::other)?,
     };
     let merger = Merger {
         builder: HeadViewBuilder::new(source),
@@ -100,7 +102,9 @@ pub fn run_merger_worker() -> io::Result<()> {
         head_key: None,
     };
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(core_count.min(MAX_THREAD_COUNT));
+    // The node keeps a quarter of the cores.
+    let thread_count = (core_count * 3 / 4).clamp(1, MAX_THREAD_COUNT);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
     let pool = pool.build().map_err(io::Error::other)?;
     pool.install(move || merger.serve_inputs(inputs))
 }

@@ -61,6 +61,11 @@ impl Weave {
         });
     }
 
+    /// Returns the number of edits whose merge a view would postpone.
+    pub fn get_queued_edit_count(&self) -> usize {
+        self.queue.edit_count
+    }
+
     /// Merges the queued runs, so that no read uses the attached view.
     pub fn merge_runs(&mut self, graph: &Graph) -> Result<()> {
         self.merge_queue(graph)

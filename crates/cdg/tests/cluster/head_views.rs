@@ -158,6 +158,7 @@ struct MockNodes {
     cluster: Endpoint,
     address: String,
     host_address: String,
+    mergers: Vec<Merger>,
     lying_ids: Vec<u64>,
     /// Whether those nodes still report the hash of the true view.
     keeps_hashes: bool,
@@ -166,16 +167,26 @@ struct MockNodes {
 
 impl MockNodes {
     fn start(cluster: &Cluster, lying_indexes: &[usize], keeps_hashes: bool) -> Endpoint {
-        let (listener, endpoint) = (
-            TcpListener::bind("127.0.0.1:0").unwrap(),
-            cluster.get_endpoint(),
-        );
-        let mergers = list_mergers(&endpoint);
+        let endpoint = cluster.get_endpoint();
+        // With a third, two honest nodes could agree before the lying one answers.
+        let mergers = list_mergers(&endpoint)[..2].to_vec();
+        Self::start_with_mergers(cluster, endpoint, mergers, lying_indexes, keeps_hashes)
+    }
+
+    fn start_with_mergers(
+        cluster: &Cluster,
+        endpoint: Endpoint,
+        mergers: Vec<Merger>,
+        lying_indexes: &[usize],
+        keeps_hashes: bool,
+    ) -> Endpoint {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let nodes = Arc::new(Self {
             cluster: endpoint.clone(),
             address: listener.local_addr().unwrap().to_string(),
             host_address: cluster.get_node(cluster.find_host(THREAD).unwrap()).address,
             lying_ids: Vec::from_iter(lying_indexes.iter().map(|&index| mergers[index].node_id)),
+            mergers,
             keeps_hashes,
             wrong_views: Mutex::default(),
         });
@@ -261,7 +272,7 @@ impl MockNodes {
         let response = send_operation(&self.cluster, node_id, operation.clone()).ok()?;
         let altered = match operation {
             Operation::ListMergers => {
-                let mut mergers: Vec<Merger> = serde_json::from_slice(&response).unwrap();
+                let mut mergers = self.mergers.clone();
                 (mergers.iter_mut()).for_each(|merger| merger.address = Some(self.address.clone()));
                 json!(mergers)
             }
@@ -486,6 +497,23 @@ fn the_remaining_nodes_compute_views_after_a_merger_has_died() {
 }
 
 #[test]
+fn a_paused_follower_does_not_delay_the_view_of_the_other_two_nodes() {
+    let cluster = lower_threshold(start_cluster());
+    let mut endpoint = cluster.get_endpoint();
+    let expected = upload_forks(&endpoint).read_file();
+    let mergers = list_mergers(&endpoint);
+    let address = mergers[0].address.as_ref().unwrap();
+    let index = endpoint.addresses.iter().position(|other| other == address);
+    endpoint.addresses.remove(index.unwrap());
+    // The mock keeps listing the node, as the cluster does until it suspects it.
+    let endpoint = MockNodes::start_with_mergers(&cluster, endpoint, mergers, &[], false);
+    cluster.pause_node(index.unwrap());
+    let mut reader = LibraryClient::sync_with_view(&endpoint);
+    assert!(reader.read_file() == expected);
+    assert_eq!(reader.get_status().used_file_count, 1);
+}
+
+#[test]
 fn one_node_offers_no_view_and_a_small_catch_up_starts_no_merger() {
     let single_node = lower_threshold(Cluster::start(BINARY, 1).unwrap());
     assert!(list_mergers(&single_node.get_endpoint()).is_empty());
@@ -500,10 +528,7 @@ fn one_node_offers_no_view_and_a_small_catch_up_starts_no_merger() {
             unacknowledged_count,
             last_unacknowledged_id: None,
         };
-        let poll = Operation::Poll {
-            catch_up,
-            waits_for_view: false,
-        };
+        let poll = Operation::Poll { catch_up };
         serde_json::from_slice::<MergerState>(&send_operation(&endpoint, Some(1), poll).unwrap())
             .unwrap()
     };

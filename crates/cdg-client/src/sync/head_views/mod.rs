@@ -1,6 +1,8 @@
-//! Fetches a head view beside a large sync. No sync and no read ever waits for it.
+//! Fetches a head view beside a large sync. No sync waits for it.
 
+mod agreement;
 mod fetcher;
+mod node_client;
 pub mod protocol;
 
 use std::sync::Arc;

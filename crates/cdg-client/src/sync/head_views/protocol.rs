@@ -11,6 +11,9 @@ pub const PAGE_BYTES: usize = cdg_wire::blocks::MAX_BLOCK_BYTES;
 /// A larger view is neither served nor fetched.
 pub const MAX_VIEW_BYTES: usize = 64 << 20;
 
+/// A commit needs only two of three nodes, so the third may be seconds behind.
+pub const MAX_MERGING_NODE_COUNT: usize = 3;
+
 pub type ViewHash = [u8; 32];
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -24,19 +27,16 @@ pub struct HeadViewRequest {
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Operation {
-    /// Returns the [`Merger`]s of the thread: two, or none.
+    /// Returns the [`Merger`]s of the thread, the host last: at least two, or none.
     ListMergers,
-    /// Returns the [`MergerState`]. With `waits_for_view`, it waits a short time for a view.
-    Poll {
-        catch_up: CatchUp,
-        waits_for_view: bool,
-    },
-    /// Returns the [`MergerState`] for `key`. Without `has_cursor`, the node chooses the key's cursor.
+    /// Returns the [`MergerState`] for the head.
+    Poll { catch_up: CatchUp },
+    /// Returns the [`MergerState`] for `key`, after a short wait for that view. Without `has_cursor`,
+    /// the node chooses the key's cursor.
     BuildView {
         catch_up: CatchUp,
         key: HeadViewKey,
         has_cursor: bool,
-        waits_for_view: bool,
     },
     /// Returns a page of the view itself.
     Read { hash: ViewHash, offset: usize },
