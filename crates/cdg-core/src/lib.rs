@@ -40,9 +40,9 @@ pub use options::Options;
 pub use query::{
     BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
     Conflict, ConflictDetail, ConflictKind, ConflictPaths, ConflictSide, FileDiff, FileReader,
-    FileWrites, GitBases, GitChange, HistoryFilter, LineDeletion, MarkedText, Message, MessageEdit,
-    Occurrences, OriginSpan, Redaction, Remnant, RemovedFile, SearchGap, SearchedBlobs, StateHash,
-    TextBounds, TextFragment, Timeline,
+    FileWrite, FileWrites, GitBases, GitChange, HistoryFilter, LineDeletion, MarkedText, Message,
+    MessageEdit, Occurrences, OriginSpan, Redaction, Remnant, RemovedFile, SearchGap,
+    SearchedBlobs, StateHash, TextBounds, TextFragment, Timeline, WriteKind,
 };
 pub use source::Source;
 pub use tree::{FileEntry, MAX_NAME_BYTES};

@@ -31,6 +31,7 @@ mod text_conflicts;
 mod text_fragments;
 mod timeline;
 mod transcript;
+mod write_log;
 
 pub use blame::{BlameOrigin, BlameSpan, ChangeSpan};
 use cdg_delta::join_ranges;
@@ -55,3 +56,4 @@ pub use text_conflicts::{ConflictDetail, ConflictSide, MarkedText};
 pub use text_fragments::TextFragment;
 pub use timeline::Timeline;
 pub use transcript::Message;
+pub use write_log::{FileWrite, WriteKind};

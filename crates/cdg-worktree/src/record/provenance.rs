@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use cdg_client::{Batch, Document, Store, Transaction};
 use cdg_core::FileWrites;
-use cdg_delta::Run;
+use cdg_delta::{Operation, Run};
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 
@@ -144,7 +144,8 @@ impl DeltaLists {
         self.add_ranges(ranges, batch)
     }
 
-    /// Makes the writes of `transaction` requested, when `batch` commits with them.
+    /// Makes the writes of `transaction` requested, when `batch` commits with them. The removal of a
+    /// file is local, as that by `rm` is: writing the file again overwrites nothing.
     pub fn add_requested_writes(
         &self,
         transaction: &Transaction<'_>,
@@ -152,7 +153,10 @@ impl DeltaLists {
     ) -> Result<()> {
         let ranges = transaction.get_runs().iter().map(|Run { header, .. }| {
             let sequences = header.id.sequence..header.get_end_sequence();
-            (ListKind::Requested, header.id.actor, sequences)
+            match header.operation {
+                Operation::RemoveFile { .. } => (ListKind::Recorded, header.id.actor, sequences),
+                _ => (ListKind::Requested, header.id.actor, sequences),
+            }
         });
         self.add_ranges(ranges, batch)
     }

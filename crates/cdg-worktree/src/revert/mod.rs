@@ -1,23 +1,27 @@
 //! Undoes the edits of one message, and keeps everything that has happened since.
 //!
-//! Each edit is inverted, latest first, and merged with the current files. Doubt is a conflict, and a
-//! revert with a conflict writes nothing.
+//! Each edit is inverted, latest first, and merged with the current files. A revert undoes only the writes
+//! of its message, which it identifies by delta and never by an equal value: text by the IDs of its
+//! characters, and everything else by the absence of a later write. Doubt is a conflict, and a revert with
+//! a conflict writes nothing.
 
-mod authorship;
+mod later_writes;
 mod text;
+mod tracked_text;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use cdg_client::Document;
-use cdg_core::{FileDiff, FileEntry};
+use cdg_core::{FileDiff, FileEntry, MessageEdit};
 use cdg_delta::{Certainty, FileId};
 use cdg_graph::{DeltaId, Frontier};
 use serde::Serialize;
 
-use self::authorship::{list_foreign_lines, replaces_foreign_blob};
+use self::later_writes::{LaterWrites, WriteReader};
 use self::text::revert_text;
+use self::tracked_text::TrackedText;
 use crate::disk::content::FileContent;
 use crate::disk::{is_within_path, list_ancestors};
 use crate::error::Result;
@@ -32,14 +36,33 @@ const REVERT_TEXT_PREFIX: &str = "Reverted message ";
 /// A path and the content there.
 pub type FileState = (String, FileContent);
 
+const UNDONE_REASON: &str = "an edit is undone already, or its text has moved to another file";
+
+#[derive(Clone)]
+struct TrackedFile {
+    path: String,
+    content: FileContent,
+    /// `None` for a blob.
+    text: Option<TrackedText>,
+}
+
 /// The change of one file, before and after an edit.
-pub struct FileEdit {
-    message: DeltaId,
+struct FileEdit {
     last_delta: DeltaId,
     file: FileId,
-    before: Option<FileState>,
-    after: Option<FileState>,
+    before: Option<TrackedFile>,
+    after: Option<TrackedFile>,
     certainty: Certainty,
+}
+
+/// The edits of a message and of the messages that it led to.
+pub struct MessageEdits {
+    pub message: DeltaId,
+    pub thread: String,
+    /// Oldest first, each with the later writes of its own thread.
+    edits: Vec<(FileEdit, LaterWrites)>,
+    /// For another thread, the text that each edited file last had there.
+    last_texts: Option<BTreeMap<FileId, TrackedText>>,
 }
 
 #[derive(Serialize, PartialEq)]
@@ -59,61 +82,152 @@ pub struct RevertPlan {
     pub warnings: Vec<RevertNote>,
 }
 
-/// Lists the edits in `version` of `message` and of the messages that it led to, oldest first. The
-/// files that git wrote meanwhile are not its work.
-pub fn read_message_edits(
-    document: &mut Document,
-    version: &[DeltaId],
-    message: DeltaId,
-) -> Result<Vec<FileEdit>> {
-    let mut edits = Vec::new();
-    for edit in document.list_message_edit_versions(version, message)? {
-        if *document.get_run_structure(edit.to[0])?.author == *IMPORT_AUTHOR {
-            continue;
+impl MessageEdits {
+    /// Reads the edits in `version` of the message that caused the delta `id`. The files that git wrote
+    /// meanwhile are not its work. `is_other_thread` is whether they will be undone in another thread.
+    pub fn read(
+        document: &mut Document,
+        version: &[DeltaId],
+        id: DeltaId,
+        is_other_thread: bool,
+    ) -> Result<Self> {
+        let (message, ..) = document.get_cause(id)?;
+        let thread = document.get_source().get_thread().to_owned();
+        let mut reader = WriteReader::new(document, version, message, is_other_thread);
+        let (mut edits, mut last_texts) = (Vec::new(), BTreeMap::new());
+        for MessageEdit {
+            from,
+            to,
+            certainty,
+            ..
+        } in reader
+            .document
+            .list_message_edit_versions(version, message)?
+        {
+            if *reader.document.get_run_structure(to[0])?.author == *IMPORT_AUTHOR {
+                continue;
+            }
+            for FileDiff { old, new, .. } in reader.document.list_changed_files(&from, &to)? {
+                let edit = FileEdit {
+                    last_delta: to[0],
+                    file: old
+                        .as_ref()
+                        .or(new.as_ref())
+                        .expect("a diff has a side")
+                        .file,
+                    before: read_file(reader.document, &from, old.as_ref())?,
+                    after: read_file(reader.document, &to, new.as_ref())?,
+                    certainty,
+                };
+                if is_identical(&edit.before, &edit.after) {
+                    continue;
+                }
+                let mut later = LaterWrites::default();
+                reader.add_later_writes(&edit, &mut later)?;
+                if is_other_thread {
+                    let text = reader.read_last_state(&edit)?.and_then(|file| file.text);
+                    last_texts.insert(edit.file, text.unwrap_or_default());
+                }
+                edits.push((edit, later));
+            }
         }
-        for FileDiff { old, new, .. } in document.list_changed_files(&edit.from, &edit.to)? {
-            let file = old
-                .as_ref()
-                .or(new.as_ref())
-                .expect("a diff has a side")
-                .file;
-            let (before, after) = (
-                read_state(document, &edit.from, old.as_ref())?,
-                read_state(document, &edit.to, new.as_ref())?,
-            );
-            edits.extend((before != after).then_some(FileEdit {
-                message: edit.message,
-                last_delta: edit.to[0],
-                file,
-                before,
-                after,
-                certainty: edit.certainty,
-            }));
-        }
+        let last_texts = is_other_thread.then_some(last_texts);
+        Ok(Self {
+            message,
+            thread,
+            edits,
+            last_texts,
+        })
     }
-    Ok(edits)
+
+    pub fn is_empty(&self) -> bool {
+        self.edits.is_empty()
+    }
 }
 
-fn read_state(
+fn read_file(
     document: &mut Document,
     version: &[DeltaId],
     entry: Option<&FileEntry>,
-) -> Result<Option<FileState>> {
+) -> Result<Option<TrackedFile>> {
     let Some(entry) = entry else { return Ok(None) };
-    Ok(read_content(document, version, &entry.path)?
-        .map(|content| (entry.path.to_string(), content)))
+    let Some(content) = read_content(document, version, &entry.path)? else {
+        return Ok(None);
+    };
+    let text = content.as_mergeable_text().filter(|_| entry.blob.is_none());
+    let text = text.map(|text| TrackedText::read(document, version, entry, text));
+    Ok(Some(TrackedFile {
+        path: entry.path.to_string(),
+        text: text.transpose()?,
+        content,
+    }))
+}
+
+fn get_state(file: &Option<TrackedFile>) -> Option<FileState> {
+    (file.as_ref()).map(|file| (file.path.clone(), file.content.clone()))
+}
+
+/// Returns whether both are absent, or have equal values and the same characters.
+fn is_identical(left: &Option<TrackedFile>, right: &Option<TrackedFile>) -> bool {
+    get_state(left) == get_state(right)
+        && (left.as_ref().zip(right.as_ref()))
+            .is_none_or(|(left, right)| left.has_same_content(right))
+}
+
+impl TrackedFile {
+    /// Two texts must have the same characters. A blob is compared by its bytes.
+    fn has_same_content(&self, other: &Self) -> bool {
+        self.content.bytes == other.content.bytes
+            && (self.text.as_ref().zip(other.text.as_ref()))
+                .is_none_or(|(text, other)| text.diff_ids(other).is_empty())
+    }
+
+    /// Returns whether the IDs of characters show who wrote the content.
+    fn has_characters(&self) -> bool {
+        self.text.is_some() && !self.content.bytes.is_empty()
+    }
 }
 
 impl FileEdit {
     fn list_paths(&self) -> impl Iterator<Item = &String> {
-        self.after.iter().chain(&self.before).map(|(path, _)| path)
+        self.after.iter().chain(&self.before).map(|file| &file.path)
     }
+
+    /// Returns whether it deletes text somewhere without inserting any there.
+    fn has_pure_deletion(&self) -> bool {
+        let [before, after] = [&self.before, &self.after].map(|file| file.as_ref()?.text.as_ref());
+        (before.zip(after)).is_some_and(|(before, after)| {
+            before
+                .diff_ids(after)
+                .iter()
+                .any(|change| change.new.is_empty())
+        })
+    }
+}
+
+/// Undoes the change of a path or mode from `before` to `after`. Returns false for a conflict.
+fn undo_attribute<T: Clone + PartialEq>(
+    [before, after]: [&T; 2],
+    current: &mut T,
+    has_later_write: bool,
+) -> bool {
+    let is_needed = before != after && current != before;
+    let is_possible = current == after && !has_later_write;
+    if is_needed && is_possible {
+        current.clone_from(before);
+    }
+    !is_needed || is_possible
 }
 
 impl RevertPlan {
     /// Lists each changed file as it is, and as it will be.
     pub fn list_changes(&self) -> impl Iterator<Item = [Option<&FileState>; 2]> {
         (self.updates.iter()).map(|update| [update.old.as_ref(), update.new.as_ref()])
+    }
+
+    /// Returns whether there is nothing to write. Equal text may still have to get its earlier IDs back.
+    pub fn is_empty(&self) -> bool {
+        self.updates.is_empty()
     }
 
     fn add_note(
@@ -133,10 +247,15 @@ impl RevertPlan {
     }
 
     /// Undoes `edit` in `current`, or notes why that is impossible.
-    fn undo_edit(&mut self, edit: &FileEdit, current: &mut Option<FileState>) {
+    fn undo_edit(
+        &mut self,
+        edit: &FileEdit,
+        later: &LaterWrites,
+        current: &mut Option<TrackedFile>,
+    ) {
         let path = (current
             .iter()
-            .map(|(path, _)| path)
+            .map(|file| &file.path)
             .chain(edit.list_paths())
             .next())
         .expect("an edit has a side")
@@ -160,57 +279,68 @@ impl RevertPlan {
                 );
             }
         }
+        if get_state(&edit.before) == get_state(current) && !is_identical(&edit.after, current) {
+            return Self::add_note(&mut self.warnings, &path, None, UNDONE_REASON);
+        }
         match (&edit.before, &edit.after, &mut *current) {
-            (before, _, current) if before == current => Self::add_note(
-                &mut self.warnings,
-                &path,
-                None,
-                "an edit is undone already, or its text has moved to another file",
-            ),
+            (_, None, None) if later.has_existence || later.has_path => {
+                add_conflict(None, "a later edit has removed another file at this path")
+            }
             (before, None, None) => current.clone_from(before),
             (_, None, Some(_)) => add_conflict(None, "the file has been created again"),
             (_, Some(_), None) => {
                 add_conflict(None, "the file has been removed, or is not on this branch")
             }
-            (None, Some((_, after)), Some((_, content))) if after.bytes == content.bytes => {
-                *current = None
+            (None, Some(after), Some(file)) => {
+                let is_recreated =
+                    later.has_existence && !(after.has_characters() && file.has_characters());
+                if after.content != file.content {
+                    add_conflict(None, "the new file has changed since")
+                } else if is_recreated || later.has_attribute || !after.has_same_content(file) {
+                    add_conflict(None, "another call or a person has written the new file")
+                } else {
+                    *current = None
+                }
             }
-            (None, Some(_), Some(_)) => add_conflict(None, "the new file has changed since"),
-            (Some((old_path, before)), Some((new_path, after)), Some((current_path, content))) => {
-                if old_path != new_path && current_path != old_path {
-                    match current_path == new_path {
-                        true => current_path.clone_from(old_path),
-                        false => add_conflict(None, "the file has been renamed again"),
-                    }
+            (Some(before), Some(after), Some(file)) => {
+                if !undo_attribute([&before.path, &after.path], &mut file.path, later.has_path) {
+                    add_conflict(None, "the file has been renamed again");
                 }
-                if content.mode == after.mode {
-                    content.mode = before.mode;
+                let modes = [&before.content.mode, &after.content.mode];
+                if !undo_attribute(modes, &mut file.content.mode, later.has_mode) {
+                    add_conflict(None, "a later edit has set the mode");
                 }
-                if before.bytes == after.bytes {
+                if before.has_same_content(after) {
                     return;
                 }
-                if content.bytes == after.bytes {
-                    return content.bytes = before.bytes.clone();
-                }
-                let [Some(before), Some(after), Some(text)] =
-                    [before, after, &*content].map(FileContent::as_mergeable_text)
+                let (Some(before_text), Some(after_text), Some(text)) =
+                    (&before.text, &after.text, &file.text)
                 else {
-                    return add_conflict(None, "the binary file has changed since");
+                    if after.content.bytes != file.content.bytes {
+                        return add_conflict(None, "the binary file has changed since");
+                    } else if later.has_blob || !after.has_same_content(file) {
+                        return add_conflict(
+                            None,
+                            "another call or a person has written this binary file",
+                        );
+                    }
+                    (file.content.bytes, file.text) =
+                        (before.content.bytes.clone(), before.text.clone());
+                    return;
                 };
-                match revert_text(before, after, text) {
+                match revert_text([before_text, after_text, text], &later.redeleted_lines) {
                     Ok(reverted) => {
                         for line in reverted.undone_lines {
-                            Self::add_note(
-                                &mut self.warnings,
-                                &path,
-                                Some(line),
-                                "an edit is undone already, or its text has moved to another file",
-                            );
+                            Self::add_note(&mut self.warnings, &path, Some(line), UNDONE_REASON);
                         }
-                        content.bytes = reverted.text.into();
+                        file.content.bytes = reverted.text.text.clone().into();
+                        file.text = Some(reverted.text);
                     }
                     Err(lines) => lines.into_iter().for_each(|line| {
-                        add_conflict(Some(line), "a later edit has changed or moved this text")
+                        add_conflict(
+                            Some(line),
+                            "a later edit has changed, moved or rewritten this text",
+                        )
                     }),
                 }
             }
@@ -248,23 +378,35 @@ impl RevertPlan {
 }
 
 impl Worktree {
-    /// Computes the files of the head without those of `edits` that are within `prefixes`, or without
+    /// Computes the files of the head without those of `message_edits` that are within `prefixes`, or without
     /// all if that is empty. The edits may be from another thread, whose files are then found by path.
-    pub fn plan_revert(&mut self, edits: &[FileEdit], prefixes: &[String]) -> Result<RevertPlan> {
+    pub fn plan_revert(
+        &mut self,
+        message_edits: &MessageEdits,
+        prefixes: &[String],
+    ) -> Result<RevertPlan> {
         let mut plan = RevertPlan {
             head: self.get_head()?,
             ..RevertPlan::default()
         };
-        let document = self.get_document();
+        let (head, document) = (plan.head.clone(), self.get_document());
+        let MessageEdits {
+            message,
+            edits,
+            last_texts,
+            ..
+        } = message_edits;
         let entries = document.list_files(&plan.head)?;
         let by_id = BTreeMap::from_iter(entries.iter().map(|entry| (entry.file, entry)));
         let by_path =
             BTreeMap::<&str, _>::from_iter(entries.iter().map(|entry| (&*entry.path, entry)));
-        let is_edited = |entry: &FileEntry| edits.iter().any(|edit| edit.file == entry.file);
-        let mut updates = BTreeMap::<FileId, Option<FileUpdate>>::new();
+        let is_edited = |entry: &FileEntry| edits.iter().any(|(edit, _)| edit.file == entry.file);
+        let mut reader = WriteReader::new(document, &head, *message, true);
+        // For each selected file: whether it is a blob, and its old and new state.
+        let mut files = BTreeMap::<FileId, Option<(bool, [Option<TrackedFile>; 2])>>::new();
         let mut used_paths = Vec::<Arc<str>>::new();
-        for edit in edits.iter().rev() {
-            if let Entry::Vacant(slot) = updates.entry(edit.file) {
+        for (edit, later) in edits.iter().rev() {
+            if let Entry::Vacant(slot) = files.entry(edit.file) {
                 // Git replaces a file by another at the same path, as when a stash is applied.
                 let at_path = edit.list_paths().find_map(|path| by_path.get(&**path));
                 let entry = by_id
@@ -277,25 +419,45 @@ impl Worktree {
                     (edit.list_paths().map(String::as_str)).chain(entry.map(|entry| &*entry.path));
                 let is_selected = prefixes.is_empty()
                     || paths.any(|path| prefixes.iter().any(|prefix| is_within_path(path, prefix)));
-                let old = read_state(document, &plan.head, entry.filter(|_| is_selected))?;
-                let update = FileUpdate {
-                    new: old.clone(),
-                    old,
-                    was_blob: entry.is_some_and(|entry| entry.blob.is_some()),
-                    ..FileUpdate::default()
-                };
-                slot.insert(is_selected.then_some(update));
+                let mut old = read_file(reader.document, &head, entry.filter(|_| is_selected))?;
+                if let Some(last_texts) = last_texts
+                    && let Some(text) = old.as_mut().and_then(|old| old.text.as_mut())
+                {
+                    *text = text.adopt_ids(&last_texts[&edit.file]);
+                }
+                let was_blob = entry.is_some_and(|entry| entry.blob.is_some());
+                slot.insert(is_selected.then(|| (was_blob, [old.clone(), old])));
             }
-            if let Some(Some(update)) = updates.get_mut(&edit.file) {
-                plan.undo_edit(edit, &mut update.new);
+            if let Some(Some((_, [_, new]))) = files.get_mut(&edit.file) {
+                let mut later = later.clone();
+                if last_texts.is_some() {
+                    reader.add_later_writes(edit, &mut later)?;
+                }
+                plan.undo_edit(edit, &later, new);
             }
         }
-        plan.updates = Vec::from_iter(
-            updates
-                .into_values()
-                .flatten()
-                .filter(|update| update.old != update.new),
-        );
+        let (thread, empty_text) = (document.get_source().get_thread(), TrackedText::default());
+        for (was_blob, [old, new]) in files.into_values().flatten() {
+            if is_identical(&old, &new) {
+                continue;
+            }
+            let mut update = FileUpdate {
+                old: get_state(&old),
+                new: get_state(&new),
+                was_blob,
+                ..FileUpdate::default()
+            };
+            let [old_text, new_text] = [old, new].map(|file| file?.text);
+            let texts = (
+                old_text.as_ref().unwrap_or(&empty_text),
+                new_text.as_ref().unwrap_or(&empty_text),
+            );
+            // Text that the revert makes too large for splices is written as a blob.
+            if update.get_texts() == (&*texts.0.text, &*texts.1.text) {
+                update.hunks = Some(texts.0.list_hunks(texts.1, thread));
+            }
+            plan.updates.push(update);
+        }
         plan.updates.sort_by_cached_key(|update| {
             update
                 .old
@@ -303,35 +465,20 @@ impl Worktree {
                 .or(update.new.as_ref())
                 .map(|(path, _)| path.clone())
         });
-        for update in &plan.updates {
-            let Some((path, _)) = &update.old else {
-                continue;
-            };
-            if replaces_foreign_blob(document, &plan.head, by_path[&**path], update, edits)? {
-                let reason = "another call or a person has written this binary file";
-                RevertPlan::add_note(&mut plan.conflicts, path, None, reason);
-            }
-            for line in list_foreign_lines(document, &plan.head, update, edits)? {
-                let reason = "another call or a person has written this text";
-                RevertPlan::add_note(&mut plan.conflicts, path, Some(line), reason);
-            }
-        }
         plan.check_paths(&entries);
         Ok(plan)
     }
 
     /// Saves the changes of `plan`, which must have no conflict, under a system message that names
-    /// the `reverted` message and its `thread`.
-    pub fn apply_revert(
-        &mut self,
-        plan: &RevertPlan,
-        reverted: DeltaId,
-        thread: &str,
-    ) -> Result<DeltaId> {
+    /// the message and the thread of `edits`.
+    pub fn apply_revert(&mut self, plan: &RevertPlan, edits: &MessageEdits) -> Result<DeltaId> {
         assert!(plan.conflicts.is_empty(), "the plan has no conflict");
         let suffixed_paths = list_suffixed_paths(self.get_document(), &plan.head, &plan.updates)?;
         let author = self.author.clone();
-        let text = format!("{REVERT_TEXT_PREFIX}{reverted} of thread {thread}.");
+        let text = format!(
+            "{REVERT_TEXT_PREFIX}{} of thread {}.",
+            edits.message, edits.thread
+        );
         self.write_at(Some(&plan.head), |transaction| {
             let message = Cause::begin_system_change(transaction, &author, &text)?;
             match write_updates(transaction, &plan.updates, &suffixed_paths)?.pop() {

@@ -1,13 +1,16 @@
 //! Undoes one change of a text that has changed since.
 
+use std::collections::BTreeSet;
 use std::iter::zip;
 use std::ops::Range;
 
-use cdg_diff::{Replacement, diff_text, diff_text_lines};
+use cdg_diff::{Replacement, diff_text_lines};
 
-#[derive(Debug, Default, PartialEq)]
+use super::tracked_text::TrackedText;
+
+#[derive(Default)]
 pub struct RevertedText {
-    pub text: String,
+    pub text: TrackedText,
     /// The lines of the current text, from 1, at which a part of the change is undone already.
     pub undone_lines: Vec<usize>,
 }
@@ -76,21 +79,31 @@ fn has_converted_neighbor(after: &str, current: &str, site: &Replacement) -> boo
 /// Applies to `current` the inverse of the change from `before` to `after`. The error lists the lines
 /// of `current`, from 1, at which a later change overlaps it or has moved its text. A later conversion
 /// of all line endings also applies to the restored text.
-pub fn revert_text(before: &str, after: &str, current: &str) -> Result<RevertedText, Vec<usize>> {
-    match [before, after, current].map(find_uniform_line_ending) {
+pub fn revert_text(
+    [before, after, current]: [&TrackedText; 3],
+    redeleted_lines: &BTreeSet<String>,
+) -> Result<RevertedText, Vec<usize>> {
+    match [before, after, current].map(|text| find_uniform_line_ending(&text.text)) {
         [Some(original), Some(old), Some(new)] if original == old && old != new => {
-            merge_inverse(&before.replace(old, new), &after.replace(old, new), current)
+            let converted = [before, after, current].map(|text| text.convert_line_endings(new));
+            merge_inverse(converted.each_ref(), current, redeleted_lines)
         }
-        _ => merge_inverse(before, after, current),
+        _ => merge_inverse([before, after, current], current, redeleted_lines),
     }
 }
 
-fn merge_inverse(before: &str, after: &str, current: &str) -> Result<RevertedText, Vec<usize>> {
-    let later_changes = diff_text(after, current);
+/// Compares the three `texts` by ID. `kept` has the bytes of the last one, and the IDs that stay.
+fn merge_inverse(
+    texts: [&TrackedText; 3],
+    kept: &TrackedText,
+    redeleted_lines: &BTreeSet<String>,
+) -> Result<RevertedText, Vec<usize>> {
+    let [before, after, current] = texts.map(|text| &*text.text);
+    let later_changes = texts[1].diff_ids(texts[2]);
     let later_blocks = diff_text_lines(after, current);
     let (mut result, mut conflict_lines, mut end) = (RevertedText::default(), Vec::new(), 0);
     let find_line = |offset: usize| current[..offset].matches('\n').count() + 1;
-    for inverse in diff_text(after, before) {
+    for inverse in texts[1].diff_ids(texts[0]) {
         let first = later_changes.partition_point(|later| later.old.end < inverse.old.start);
         let mut nearby = later_changes[first..]
             .iter()
@@ -117,17 +130,22 @@ fn merge_inverse(before: &str, after: &str, current: &str) -> Result<RevertedTex
             new: start..start + inverse.old.len(),
             old: inverse.old,
         };
-        let restored = &before[inverse.new];
-        if is_restored_already(after, current, &later_blocks, &site, restored)
+        let restored = &before[inverse.new.clone()];
+        let is_redeleted = |line: &str| {
+            line.contains(char::is_alphanumeric) && redeleted_lines.contains(line.trim())
+        };
+        if site.old.is_empty() && restored.lines().any(is_redeleted)
+            || is_restored_already(after, current, &later_blocks, &site, restored)
             || restored.contains('\n') && has_converted_neighbor(after, current, &site)
         {
             conflict_lines.push(find_line(start));
             continue;
         }
-        result.text.extend([&current[end..start], restored]);
+        result.text.append_range(kept, end..start);
+        result.text.append_range(texts[0], inverse.new);
         end = site.new.end;
     }
-    result.text += &current[end..];
+    result.text.append_range(kept, end..current.len());
     conflict_lines.dedup();
     match conflict_lines.is_empty() {
         true => Ok(result),
@@ -138,6 +156,16 @@ fn merge_inverse(before: &str, after: &str, current: &str) -> Result<RevertedTex
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Each text keeps the IDs that a diff finds in the previous one, as if a scan had recorded it.
+    fn revert_plain_text(before: &str, after: &str, current: &str) -> Result<String, Vec<usize>> {
+        let before = TrackedText::create_git_text(before, 0);
+        let after = TrackedText::create_git_text(after, 1).adopt_ids(&before);
+        let current = TrackedText::create_git_text(current, 2).adopt_ids(&after);
+        Ok(revert_text([&before, &after, &current], &BTreeSet::new())?
+            .text
+            .text)
+    }
 
     #[test]
     fn later_changes_stay_unless_they_overlap() {
@@ -155,7 +183,7 @@ mod tests {
                 Err(vec![1]),
             ),
         ] {
-            let result = revert_text(before, after, current).map(|reverted| reverted.text);
+            let result = revert_plain_text(before, after, current);
             assert_eq!(result, expected.map(str::to_owned), "{current:?}");
         }
     }
@@ -170,7 +198,7 @@ mod tests {
             ("a\nb\r\nc\n", "a\nc\n", "a\r\nc\r\n", Err(vec![2])),
             ("a\nb\r\nc\n", "a\nc\n", "a\nc\nd\n", Ok("a\nb\r\nc\nd\n")),
         ] {
-            let result = revert_text(before, after, current).map(|reverted| reverted.text);
+            let result = revert_plain_text(before, after, current);
             assert_eq!(result, expected.map(str::to_owned), "{current:?}");
         }
     }
@@ -193,8 +221,8 @@ mod tests {
             for first in list_variants(first) {
                 for last in list_variants(last) {
                     let current = format!("{first}{removed}{last}");
-                    if let Ok(reverted) = revert_text(&before, &after, &current) {
-                        assert_eq!(reverted.text, current);
+                    if let Ok(reverted) = revert_plain_text(&before, &after, &current) {
+                        assert_eq!(reverted, current);
                     }
                 }
             }

@@ -7,9 +7,8 @@ use anyhow::{Context, Result, ensure};
 use cdg_api::message_threads::read_other_thread;
 use cdg_api::patch::build_state_patch;
 use cdg_api::revisions::PathFilter;
-use cdg_client::Document;
 use cdg_graph::DeltaId;
-use cdg_worktree::revert::{RevertNote, read_message_edits};
+use cdg_worktree::revert::{MessageEdits, RevertNote};
 use serde_json::json;
 
 use super::output::{FormatArguments, format_count};
@@ -51,27 +50,21 @@ pub fn run_revert(arguments: RevertArguments) -> Result<ExitCode> {
         PathFilter::new(&worktree, &arguments.paths)?,
         worktree.get_head()?,
     );
-    let read_edits = |document: &mut Document, version: &[DeltaId]| -> Result<_> {
-        let (message, ..) = document.get_cause(id)?;
-        let thread = document.get_source().get_thread().to_owned();
-        Ok((
-            message,
-            thread,
-            read_message_edits(document, version, message)?,
-        ))
-    };
-    let (message, thread, edits) = match worktree.get_document().get_graph().contains(id) {
-        true => read_edits(worktree.get_document(), &head)?,
+    let edits = match worktree.get_document().get_graph().contains(id) {
+        true => MessageEdits::read(worktree.get_document(), &head, id, false)?,
         false => read_other_thread(
             Some(worktree.get_layout()),
             id,
             arguments.thread.as_deref(),
             |document| {
                 let version = document.get_graph().get_frontier();
-                read_edits(document, &version)
+                Ok(MessageEdits::read(document, &version, id, true)?)
             },
         )?,
     };
+    let MessageEdits {
+        message, thread, ..
+    } = &edits;
     ensure!(
         !edits.is_empty(),
         "message {message} has changed no file on this branch"
@@ -81,14 +74,14 @@ pub fn run_revert(arguments: RevertArguments) -> Result<ExitCode> {
     let has_conflicts = !plan.conflicts.is_empty();
     ensure!(
         has_conflicts
-            || !patches.is_empty()
+            || !plan.is_empty()
             || !plan.warnings.is_empty()
             || arguments.paths.is_empty(),
         "message {message} has changed no file in these paths"
     );
     let (mut new_message, mut report) = (None, None);
-    if !(arguments.dry_run || has_conflicts || patches.is_empty()) {
-        new_message = Some(worktree.apply_revert(&plan, message, &thread)?);
+    if !(arguments.dry_run || has_conflicts || plan.is_empty()) {
+        new_message = Some(worktree.apply_revert(&plan, &edits)?);
         report = Some(worktree.update_files()?);
     }
     let result = json!({

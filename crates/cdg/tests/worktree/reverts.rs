@@ -81,7 +81,7 @@ fn a_revert_keeps_equal_text_that_a_later_prompt_wrote() {
     ]);
     let output = checkout.run_steps(&format!("! cdg revert {}", find_prompt(&checkout, "add")));
     assert!(
-        output.contains("conflict: auth.py:2: another call"),
+        output.contains("conflict: auth.py:2: a later edit"),
         "{output}"
     );
     for text in ["extend", "remove", "add"] {
@@ -99,7 +99,10 @@ fn a_revert_keeps_equal_text_that_no_call_wrote() {
     let text = "pass\nimport b\nimport c\n";
     checkout.write_file("auth.py", text);
     let output = checkout.run_steps(&format!("! cdg revert {}", find_prompt(&checkout, "add")));
-    assert!(output.contains("conflict: auth.py:2: another"), "{output}");
+    assert!(
+        output.contains("conflict: auth.py:2: a later edit"),
+        "{output}"
+    );
     assert_eq!(checkout.read_file("auth.py"), text);
 }
 
@@ -162,7 +165,6 @@ fn a_revert_keeps_an_equal_binary_file_that_no_call_wrote() {
 }
 
 #[test]
-#[should_panic(expected = "the new file is held")]
 fn a_file_that_a_revert_removed_can_be_written_again() {
     let (checkout, prompt) = create_binary_file_in_prompt();
     checkout.run_cdg(&format!("revert {prompt}"));
@@ -194,7 +196,6 @@ fn assert_first_revert_changes_nothing(commands: &[&str], reverted_indexes: &[us
 }
 
 #[test]
-#[should_panic(expected = "the revert undid a later write")]
 fn a_revert_keeps_later_text_that_another_revert_restored() {
     let remove = "sed -i /added/d tax.py";
     let add_again = "printf 'added_a()\\nadded_b()\\n' >> tax.py";
@@ -205,7 +206,6 @@ fn a_revert_keeps_later_text_that_another_revert_restored() {
 }
 
 #[test]
-#[should_panic(expected = "the revert undid a later write")]
 fn a_revert_keeps_an_equal_mode_of_a_later_prompt() {
     assert_first_revert_changes_nothing(
         &["chmod +x tax.py", "chmod -x tax.py", "chmod +x tax.py"],
@@ -214,7 +214,6 @@ fn a_revert_keeps_an_equal_mode_of_a_later_prompt() {
 }
 
 #[test]
-#[should_panic(expected = "the revert undid a later write")]
 fn a_revert_keeps_an_equal_removal_of_a_later_prompt() {
     assert_first_revert_changes_nothing(&["rm tax.py", "echo new > tax.py", "rm tax.py"], &[]);
 }
@@ -243,6 +242,7 @@ fn random_histories_revert_latest_first_to_each_earlier_text() {
         for prompt_index in 0..5 {
             let (prompt, earlier_text) = (format!("prompt{prompt_index}"), lines.concat());
             agent.submit_prompt(&prompt);
+            let mut has_changed = false;
             for call_index in 0..random.random_range(1..=2) {
                 for _ in 0..random.random_range(1..=3) {
                     let start = random.random_range(0..=lines.len());
@@ -254,8 +254,9 @@ fn random_histories_revert_latest_first_to_each_earlier_text() {
                     json!({ "file_path": checkout.root.join("a.txt"), "content": lines.concat() });
                 (agent.with_call(&format!("{prompt}-{call_index}"), "Write", input))
                     .run_call(|| checkout.write_file("a.txt", lines.concat()));
+                has_changed |= lines.concat() != earlier_text;
             }
-            if lines.concat() != earlier_text {
+            if has_changed {
                 history.push((find_prompt(&checkout, &prompt), earlier_text));
             }
         }
@@ -266,6 +267,130 @@ fn random_histories_revert_latest_first_to_each_earlier_text() {
             assert_eq!(checkout.read_file("a.txt"), expected, "seed {seed}");
         }
     }
+}
+
+/// The values of one file that prompts change independently.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Attribute {
+    Line,
+    Mode,
+    Path,
+    Existence,
+    Blob,
+}
+
+impl Attribute {
+    /// Returns the commands that set it and that clear it. It is clear at first.
+    fn list_commands(self) -> [&'static str; 2] {
+        match self {
+            Self::Line => ["sed -i '2a added()' line.txt", "sed -i /added/d line.txt"],
+            Self::Mode => ["chmod +x mode.txt", "chmod -x mode.txt"],
+            Self::Path => ["mv old.txt new.txt", "mv new.txt old.txt"],
+            Self::Existence => ["rm gone.txt", "echo gone > gone.txt"],
+            Self::Blob => ["printf '\\377b' > a.bin", "printf '\\377a' > a.bin"],
+        }
+    }
+
+    fn is_set(self, checkout: &Checkout) -> bool {
+        match self {
+            Self::Line => checkout.read_file("line.txt").contains("added"),
+            Self::Mode => checkout
+                .run_git("diff --summary mode.txt")
+                .contains("mode change"),
+            Self::Path => checkout.root.join("new.txt").exists(),
+            Self::Existence => !checkout.root.join("gone.txt").exists(),
+            Self::Blob => std::fs::read(checkout.root.join("a.bin")).unwrap() == b"\xffb",
+        }
+    }
+}
+
+/// Each prompt toggles one attribute, so every second write has an equal value. The model is a stack
+/// of the writes that no revert has undone: only its top may be reverted, and that must succeed.
+#[test]
+fn random_reverts_undo_only_the_last_write_of_a_value() {
+    use Attribute::*;
+    for (seed, attribute) in (0..10).zip([Line, Mode, Path, Existence, Blob].into_iter().cycle()) {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let checkout = Checkout::create_repository();
+        checkout.run_shell(
+            "seq 5 > line.txt; echo mode > mode.txt; seq 20 40 > old.txt; echo gone > gone.txt
+             printf '\\377a' > a.bin; git add .; git commit -qm files",
+        );
+        checkout.init_thread();
+        let agent = checkout.start_agent("claude");
+        let (mut stack, mut refusal_count) = (Vec::<String>::new(), 0);
+        for step in 0..10 {
+            let context = format!("seed {seed}, {attribute:?}, step {step}, stack {stack:?}");
+            if stack.len() < 3 || random.random_bool(0.5) {
+                let prompt = format!("prompt{step}");
+                agent.submit_prompt(&prompt);
+                agent.run_shell(&prompt, attribute.list_commands()[stack.len() % 2]);
+                stack.push(find_prompt(&checkout, &prompt));
+            } else {
+                let revert = |id: &str| {
+                    let result = checkout.run_json(&format!("revert {id}"));
+                    result["message"].as_str().expect(&context).to_owned()
+                };
+                let message = revert(&stack.pop().unwrap());
+                if random.random_bool(0.3) {
+                    revert(&revert(&message));
+                }
+            }
+            for prompt in stack.iter().rev().skip(2).step_by(2) {
+                let output = checkout.run_steps(&format!("cdg revert {prompt} || true"));
+                assert!(output.contains("conflict: "), "{context}: {output}");
+                refusal_count += 1;
+            }
+            assert_eq!(
+                attribute.is_set(&checkout),
+                stack.len() % 2 == 1,
+                "{context}"
+            );
+        }
+        assert!(refusal_count > 0, "seed {seed} repeats no value");
+        while let Some(prompt) = stack.pop() {
+            checkout.run_cdg(&format!("revert {prompt}"));
+        }
+        assert_eq!(checkout.run_git("status --short"), "", "seed {seed}");
+    }
+}
+
+#[test]
+fn a_revert_follows_text_through_a_stash_and_a_merged_fork() {
+    let checkout = run_prompts(&[
+        ("start", "pass\n", "import a\nold()\nkeep()\nrun(1)\n"),
+        (
+            "change",
+            "old()\nkeep()\nrun(1)\n",
+            "keep()\nrun(2)\nadded()\n",
+        ),
+    ]);
+    checkout.run_steps(
+        "git stash -qu; cdg status; git stash pop -q; cdg status
+         cdg switch -c side; sed -i '1i first()' auth.py; cdg switch main; cdg merge side",
+    );
+    checkout.run_cdg(&format!("revert {}", find_prompt(&checkout, "change")));
+    assert_eq!(
+        checkout.read_file("auth.py"),
+        "first()\nimport a\nold()\nkeep()\nrun(1)\n"
+    );
+    assert_eq!(checkout.list_causes("auth.py:3:1")[1], "user: start");
+}
+
+#[test]
+fn a_revert_in_the_next_thread_keeps_a_later_equal_write_of_the_first() {
+    let checkout = run_prompts(&[
+        ("add", "pass\n", "pass\nimport b\n"),
+        ("remove", "import b\n", ""),
+        ("repeat", "pass\n", "pass\nimport b\n"),
+    ]);
+    let [add, repeat] = ["add", "repeat"].map(|text| find_prompt(&checkout, text));
+    checkout.commit_all();
+    checkout.run_cdg("init --thread shop/next");
+    let output = checkout.run_steps(&format!("! cdg revert {add}"));
+    assert!(output.contains("conflict: auth.py:2"), "{output}");
+    checkout.run_cdg(&format!("revert {repeat}"));
+    assert_eq!(checkout.read_file("auth.py"), "pass\n");
 }
 
 #[test]
