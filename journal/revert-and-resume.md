@@ -13,6 +13,25 @@ A teammate's agent had no way to get a conversation. None of the rejected option
 
 A later deletion of the prompt's text looks like a revert that is done already. It is a conflict if that text is inserted elsewhere in the file, and otherwise a warning.
 
+### Whose write it is
+
+The merge compared values, and a second pass asked blame whether the removed words were foreign. Six reports followed, one for each kind of value that
+somebody can write again: a line, a restored line, a blob, a mode, a removal. The invariant now is that a revert undoes only the writes of its message, identified by delta.
+
+| Option | Why it was or was not chosen |
+| --- | --- |
+| One more check after the merge for each kind | Each fix had an exception for repeated lines, because two diffs of values align them differently. The exception was the next bug. |
+| Replay the later edits, and require that the change stays revertible at each | It still compares values, and costs a diff for each later edit. Not built. |
+| **Diff the characters' IDs, and read the write log for the rest** | The same merge, on tokens that are unique. Restored text gets its old ID as an origin, so reverting latest first returns to the same characters. A path, mode, blob or removal is undone only if every later write of it has been reverted. The second pass is deleted. |
+
+A pure deletion leaves no character. It is a conflict if a later write inserted an equal line that is deleted again, anywhere in the file.
+
+Content still decides in two places, both through git, which carries no IDs: the recorder's origins after a stash or a switch, and the commit between two threads.
+In one thread, a path, mode, blob or removal that git wrote again is a conflict, which it was not before.
+
+The first seeded test reverted only latest first, so no value was ever written twice. The second toggles one value, reverts at random, and tries every
+earlier equal write after each step. It also showed that the hold after a revert applied to text, which nobody had reported.
+
 ## Resume
 
 | Option | Why it was or was not chosen |

@@ -1,8 +1,7 @@
 # A file that is written again after a revert removed it is held
-- Status: open
-- Kind: other
-- Known issue: If `cdg revert` removed a binary file, and the same directory writes it again with equal content, the write is held as content "that another directory deleted"
-- Advice: Run `cdg resolve FILE`
-- Expected failure: `reverts::a_file_that_a_revert_removed_can_be_written_again`
+- Status: fixed
+- Symptom: If `cdg revert` removed a binary file, and the same directory writes it again with equal content, the write is held as content "that another directory deleted"
 - Finder: a model that tested `cdg revert` as a user
-- Cause: Not confirmed. A revert's message has no external ID that names its directory. Text files were not tested.
+- Cause: The writes of a revert were protected against a stale save, as those of a merge are. Text that a shell command wrote again was held too.
+- Fix: A revert is an edit of its own directory, like an agent's. The cost: an editor's stale save can undo it without a hold.
+- Test: `reverts::a_file_that_a_revert_removed_can_be_written_again` and `reverts::random_reverts_undo_only_the_last_write_of_a_value`

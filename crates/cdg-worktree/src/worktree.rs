@@ -446,13 +446,26 @@ impl Worktree {
         version: Option<&[DeltaId]>,
         build: impl FnOnce(&mut Transaction<'_>) -> Result<T>,
     ) -> Result<T> {
+        self.write_classified(version, false, build)
+    }
+
+    /// With `is_local`, the writes count as this directory's own edits, so a change that undoes them is not held.
+    pub(crate) fn write_classified<T>(
+        &mut self,
+        version: Option<&[DeltaId]>,
+        is_local: bool,
+        build: impl FnOnce(&mut Transaction<'_>) -> Result<T>,
+    ) -> Result<T> {
         self.open_recorder()?.create_deferred_branch()?;
         self.is_checkout_requested = true;
         let lists = DeltaLists::new(self.get_store(), self.get_layout(), &self.load_state()?);
         let (value, _) =
             (self.replica).write_batch_at(version, get_time_ms(), |transaction, batch| {
                 let value = build(transaction)?;
-                lists.add_requested_writes(transaction, batch)?;
+                match is_local {
+                    true => lists.add_recorded_writes(transaction, &Default::default(), batch)?,
+                    false => lists.add_requested_writes(transaction, batch)?,
+                }
                 Ok::<_, Error>(value)
             })?;
         self.get_store().flush()?;

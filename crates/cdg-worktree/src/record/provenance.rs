@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use cdg_client::{Batch, Document, Store, Transaction};
 use cdg_core::FileWrites;
-use cdg_delta::{Operation, Run};
+use cdg_delta::Run;
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 
@@ -144,8 +144,7 @@ impl DeltaLists {
         self.add_ranges(ranges, batch)
     }
 
-    /// Makes the writes of `transaction` requested, when `batch` commits with them. The removal of a
-    /// file is local, as that by `rm` is: writing the file again overwrites nothing.
+    /// Makes the writes of `transaction` requested, when `batch` commits with them.
     pub fn add_requested_writes(
         &self,
         transaction: &Transaction<'_>,
@@ -153,10 +152,7 @@ impl DeltaLists {
     ) -> Result<()> {
         let ranges = transaction.get_runs().iter().map(|Run { header, .. }| {
             let sequences = header.id.sequence..header.get_end_sequence();
-            match header.operation {
-                Operation::RemoveFile { .. } => (ListKind::Recorded, header.id.actor, sequences),
-                _ => (ListKind::Requested, header.id.actor, sequences),
-            }
+            (ListKind::Requested, header.id.actor, sequences)
         });
         self.add_ranges(ranges, batch)
     }

@@ -479,7 +479,7 @@ impl Worktree {
             "{REVERT_TEXT_PREFIX}{} of thread {}.",
             edits.message, edits.thread
         );
-        self.write_at(Some(&plan.head), |transaction| {
+        self.write_classified(Some(&plan.head), true, |transaction| {
             let message = Cause::begin_system_change(transaction, &author, &text)?;
             match write_updates(transaction, &plan.updates, &suffixed_paths)?.pop() {
                 Some((_, error)) => Err(error.into()),

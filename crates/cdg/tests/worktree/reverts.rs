@@ -367,7 +367,7 @@ fn a_revert_follows_text_through_a_stash_and_a_merged_fork() {
     ]);
     checkout.run_steps(
         "git stash -qu; cdg status; git stash pop -q; cdg status
-         cdg switch -c side; sed -i '1i first()' auth.py; cdg switch main; cdg merge side",
+         cdg fork ../side; sed -i '1i first()' ../side/auth.py; cdg merge side",
     );
     checkout.run_cdg(&format!("revert {}", find_prompt(&checkout, "change")));
     assert_eq!(
@@ -375,6 +375,12 @@ fn a_revert_follows_text_through_a_stash_and_a_merged_fork() {
         "first()\nimport a\nold()\nkeep()\nrun(1)\n"
     );
     assert_eq!(checkout.list_causes("auth.py:3:1")[1], "user: start");
+}
+
+#[test]
+fn a_revert_keeps_an_equal_deletion_of_a_later_prompt() {
+    let (remove, restore) = ("sed -i 1d tax.py", "git show HEAD:tax.py > tax.py");
+    assert_first_revert_changes_nothing(&[remove, restore, remove], &[]);
 }
 
 #[test]
