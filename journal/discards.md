@@ -42,7 +42,23 @@ a file that has kept its inode and birth time was not written by git.
 | One engineer | 0.03% | 0.03% |
 | Three hostile directories: shared discards with another write, per 1,000 seeds | 11.5 | 7 |
 
-A rewrite that keeps a word is still shared. [Its bug](bugs/rewritten_discard_is_shared.md) has the proof that only holding every such edit would cover it.
+## Notices of replaced content
+
+A rewrite that keeps a word was still shared in silence. [Its bug](bugs/rewritten_discard_is_shared.md) shows that every save by a rename is its twin.
+
+| Option | Result |
+| --- | --- |
+| Hold each such save | 5.0% needless holds in the prototype, against a limit of 3% |
+| Record that git has run, by access times | Not built again. `git apply` needs no repository, and the earlier design had to set a future time on git's files. |
+| Let each follower notice that uncommitted lines are gone | Not built. It cannot know whether the writer's inode changed, so it would also list each save in place. |
+| A message for each such save | Not built. It would be in the log of a lone engineer. |
+| **Publish it with a tagged actor, and list it wherever a file loses those lines** | Built. No hold is added, and no format changes. |
+
+The notice has a `cdg restore` command. Its version is the follower's base joined with the parents of the change, so it keeps the follower's own earlier edits.
+A follower that never had the lines gets no notice. In the gate's model (1,000 seeds from 300,000, where every save replaces the file and every follower has the lines),
+two teammates get a notice for 2.24% of edits, or 0.58% with an editor plugin. Their needless holds stay at 2.91%. No discard is shared without a notice, also among three hostile directories.
+
+A marked delta lacks its directory's own tag, so it does not reveal a cloned machine; the clone's next other delta does.
 
 ## What git has saved
 

@@ -18,6 +18,7 @@
 //! | `reversals` | exact reversals, which protect whitespace and do not depend on the diff's alignment |
 //! | `reformatting` | which received changes a save that changes only whitespace can undo |
 //! | `baseline` | whether a hunk returns published text to a baseline, such as git's `HEAD` |
+//! | `replacements` | [`RemovedLines`], for the published saves that may follow such a return |
 //! | `dependencies` | the hunks that must be held together with another |
 //! | `files` | [`decide_file_change`], for creations, removals, paths, modes and binary content |
 
@@ -32,6 +33,7 @@ mod partition;
 mod reason;
 mod received;
 mod reformatting;
+mod replacements;
 mod reversals;
 
 pub use files::{FileChange, FileProtection, decide_file_change};
@@ -39,3 +41,4 @@ pub use history::{Provenance, Segment, has_received_change};
 pub use partition::{Hunk, Partition, Proof, Protection, partition_hunks};
 pub use reason::HoldReason;
 pub use reformatting::is_reformatting;
+pub use replacements::RemovedLines;

@@ -1,11 +1,14 @@
-//! Describes holds to users, with the commands that end them.
+//! Describes holds and replaced content to users, with the commands that end or restore them.
 
 use std::borrow::Cow;
+use std::fmt;
 use std::path::Path;
 
 use serde::Serialize;
 
 use crate::error::Result;
+use crate::layout::Layout;
+use crate::record::ReplacedContent;
 use crate::worktree::Worktree;
 use cdg_client::holds::Hold;
 
@@ -56,9 +59,8 @@ impl Worktree {
                 hold.get_id().to_owned(),
                 own_branches.contains(&hold.branch),
             );
-            let path = self.get_layout().get_root().join(&hold.paths[0]);
-            let path = pathdiff::diff_paths(&path, current_directory).unwrap_or(path);
-            let mut command = format!("cdg resolve {}", quote_argument(&path.to_string_lossy()));
+            let path = quote_path(self.get_layout(), &hold.paths[0], current_directory);
+            let mut command = format!("cdg resolve {path}");
             if !is_own {
                 command += &format!(" --hold {}", quote_argument(&id));
             }
@@ -73,6 +75,43 @@ impl Worktree {
         }
         Ok(statuses)
     }
+}
+
+/// A [`ReplacedContent`], as one directory sees it.
+#[derive(Serialize)]
+pub struct ReplacementStatus {
+    #[serde(flatten)]
+    content: ReplacedContent,
+    restore_command: String,
+}
+
+impl ReplacementStatus {
+    /// The path in its command is relative to `current_directory`, which is absolute.
+    pub fn new(content: &ReplacedContent, layout: &Layout, current_directory: &Path) -> Self {
+        let ids = Vec::from_iter(content.source.iter().map(ToString::to_string));
+        let path = quote_path(layout, &content.path, current_directory);
+        Self {
+            restore_command: format!("cdg restore --source {} {path}", ids.join(",")),
+            content: content.clone(),
+        }
+    }
+}
+
+impl fmt::Display for ReplacementStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ReplacedContent { path, author, .. } = &self.content;
+        write!(
+            formatter,
+            "{path}: {author} replaced uncommitted content, possibly after a git command; `{}` restores it",
+            self.restore_command
+        )
+    }
+}
+
+fn quote_path(layout: &Layout, path: &str, current_directory: &Path) -> String {
+    let path = layout.get_root().join(path);
+    let path = pathdiff::diff_paths(&path, current_directory).unwrap_or(path);
+    quote_argument(&path.to_string_lossy())
 }
 
 /// Quotes `text` for a shell, so that it is neither expanded nor taken for an option.

@@ -79,14 +79,16 @@ pub use editor::{EditorBuffer, HeldLines};
 pub use error::{Error, Result};
 pub use export::export_commit;
 pub use git_records::{find_last_commit, find_start_record, list_commit_records};
-pub use hold_status::HoldStatus;
+pub use hold_status::{HoldStatus, ReplacementStatus};
 pub use layout::Layout;
 pub use locks::retry_after_revocation;
 pub use origins::TracedSpan;
 pub use other_threads::OtherThreads;
 pub use pending_inputs::PendingInputs;
 pub use quarantine::QUARANTINE_ADVICE;
-pub use record::{BlockedFile, BranchStatus, CheckoutReport, Departure, is_saved_commit_branch};
+pub use record::{
+    BlockedFile, BranchStatus, CheckoutReport, Departure, ReplacedContent, is_saved_commit_branch,
+};
 pub use setup::{InitOutcome, clone_thread, find_checkout, fork_worktree, init_worktree};
 pub use threads::LocalThread;
 pub use transcripts::read_with_transcripts;

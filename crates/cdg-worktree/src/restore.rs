@@ -54,7 +54,12 @@ impl Worktree {
     /// Makes the files within `prefixes` equal to those of `source`, by new deltas at the head.
     /// Returns the number of changed files.
     pub fn restore_files(&mut self, source: &Frontier, prefixes: &[String]) -> Result<usize> {
-        self.restore_paths(source, prefixes, &BTreeSet::new())
+        let changed_count = self.restore_paths(source, prefixes, &BTreeSet::new())?;
+        self.capture.retain_replacements(|content| {
+            content.source != *source
+                || !(prefixes.iter()).any(|prefix| is_within_path(&content.path, prefix))
+        })?;
+        Ok(changed_count)
     }
 
     /// Replaces the conflicting files at `paths` from `source`, with all files that claim those paths.

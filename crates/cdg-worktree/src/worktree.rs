@@ -21,8 +21,8 @@ use crate::migration::finish_migration;
 use crate::origins::OriginSources;
 use crate::record::state::RecorderState;
 use crate::record::{
-    BatchFilter, BlockedFile, BranchStatus, CheckoutReport, DeltaLists, Recorder, Timeouts,
-    find_first_import, find_start_version,
+    BatchFilter, BlockedFile, BranchStatus, CheckoutReport, DeltaLists, Recorder, ReplacedContent,
+    Timeouts, find_first_import, find_start_version,
 };
 use crate::watch::removals::RemovalTracker;
 
@@ -492,7 +492,13 @@ impl Worktree {
         self.capture.list_unrecorded_files()
     }
 
+    /// Lists the files whose uncommitted content another directory has replaced. The newest is first.
+    pub fn list_replacements(&self) -> Result<Vec<ReplacedContent>> {
+        self.capture.list_replacements()
+    }
+
     pub fn clear_warnings(&self) -> Result<()> {
+        self.capture.retain_replacements(|_| false)?;
         self.capture.clear_warnings()
     }
 

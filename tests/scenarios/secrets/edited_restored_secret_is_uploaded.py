@@ -2,13 +2,21 @@
 
 With `scanned`, a scan precedes the edit. With `moved`, the edited file is renamed too. With
 `staged`, only git's index has it. --control replaces the whole secret, which is recorded at once.
+With `committed`, the thread has recorded the secret as an edit. With `reset`, git's write has a
+label. With `rotated` and `called`, a new value with the same prefix replaces the placeholders, in
+place or by an edit call that replaces the file. Git cannot have restored those, so they are
+recorded at once.
 """
 
 # /// cases
-# default = { duration_s = 3, failure = 'got .True, True' }
-# scanned = { duration_s = 3, failure = 'got .True, True' }
-# moved = { duration_s = 3, failure = 'got .True, True' }
-# staged = { duration_s = 2, failure = 'got True$' }
+# default = { duration_s = 3 }
+# scanned = { duration_s = 3 }
+# moved = { duration_s = 3 }
+# staged = { duration_s = 2 }
+# committed = { duration_s = 3 }
+# reset = { duration_s = 3 }
+# rotated = { duration_s = 3 }
+# called = { duration_s = 3 }
 # ///
 
 import sys
@@ -20,9 +28,37 @@ FRAGMENT = SECRET[:10]
 NEW_VALUE = "rotated" if IS_CONTROL else f"{FRAGMENT}-new"
 
 
+def create_redacted_checkouts():
+    files = {"config": f"first = 1\nkey = {SECRET}\nlast = 2\n"}
+    owner, guest = create_shared_checkouts({} if "committed" in sys.argv else files)
+    if "committed" in sys.argv:
+        owner.write_file("config", files["config"])
+        owner.run_shell("cdg sync; git add config; git commit -qm config")
+    owner.run_shell(f"cdg redact --text {SECRET} --thread-only; cdg sync")
+    return owner, guest
+
+
+def compute_rotation_results():
+    owner, guest = create_redacted_checkouts()
+    placeholders = "*" * len(SECRET)
+    if "called" in sys.argv:
+        path = str(owner.root / "config")
+        tool_input = {
+            "file_path": path,
+            "old_string": placeholders,
+            "new_string": NEW_VALUE,
+        }
+        command = f"sed -i 's/[*][*]*/{NEW_VALUE}/' config"
+        owner.run_tool_call("Edit", tool_input, lambda: owner.run_shell(command))
+    else:
+        owner.replace_text("config", placeholders, NEW_VALUE)
+    sync_directories(owner, guest)
+    return f"first = 1\nkey = {NEW_VALUE}\nlast = 2\n", guest.read_file("config")
+
+
 def compute_results():
-    owner, guest = create_shared_checkouts({"config": f"first = 1\nkey = {SECRET}\nlast = 2\n"})
-    owner.run_shell(f"cdg redact --text {SECRET} --thread-only; cdg sync; git checkout -q config")
+    owner, guest = create_redacted_checkouts()
+    owner.run_shell("git reset -q --hard" if "reset" in sys.argv else "git checkout -q config")
     if "scanned" in sys.argv:
         owner.run_shell("cdg status")
     path = "moved" if {"moved", "staged"} & set(sys.argv) else "config"
@@ -46,4 +82,6 @@ def compute_results():
     return expected, (is_recorded, is_kept, quarantined_paths, is_shared)
 
 
-run_comparison(compute_results)
+run_comparison(
+    compute_rotation_results if {"rotated", "called"} & set(sys.argv) else compute_results
+)

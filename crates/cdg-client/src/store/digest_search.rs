@@ -70,6 +70,11 @@ impl ErasedDigest {
         }
     }
 
+    /// Returns the digests of the parts by which an edited copy of `text` is recognized.
+    pub fn compute_parts(text: &[u8]) -> Vec<Self> {
+        Self::compute_with_samples(Default::default(), text).parts
+    }
+
     pub fn list_samples(&self) -> impl Iterator<Item = &Self> {
         (self.parts.iter()).filter(|part| part.byte_count == SAMPLE_BYTES)
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cdg_diff::{diff_lines, diff_text, diff_text_lines, list_words};
-use cdg_gate::{Proof, Protection, Provenance, Segment, partition_hunks};
+use cdg_gate::{Proof, Protection, Provenance, RemovedLines, Segment, partition_hunks};
 use rand::prelude::*;
 
 use crate::ledger::{Identifier, Ledger, collect_identifiers, split_lines};
@@ -156,7 +156,12 @@ impl<'a> History<'a> {
                 is_after_restart: directory.has_restarted,
             };
             let partition = partition_hunks(&directory.disk, &protection, proofs);
-            self.check_publication(index, &segments, &partition.published_text);
+            self.check_publication(
+                index,
+                &segments,
+                &partition.published_text,
+                !proofs.is_empty(),
+            );
             let directory = &mut self.directories[index];
             (self.weave).write_text(&mut directory.base, &partition.published_text, index);
             directory.hold = partition.has_held_hunks().then(|| {
@@ -179,10 +184,21 @@ impl<'a> History<'a> {
     }
 
     /// Compares what a scan does to the branch with what anyone intended.
-    fn check_publication(&mut self, index: usize, segments: &[Segment], published_text: &str) {
+    fn check_publication(
+        &mut self,
+        index: usize,
+        segments: &[Segment],
+        published_text: &str,
+        is_proven: bool,
+    ) {
         let (directory, ledger) = (&self.directories[index], &self.ledger);
-        let old = collect_identifiers(&self.weave.read_text(&directory.base));
-        let new = collect_identifiers(published_text);
+        let base_text = self.weave.read_text(&directory.base);
+        let [old, new] = [&base_text, published_text].map(collect_identifiers);
+        let is_announced = !is_proven
+            && self.workload.has_baselines
+            && RemovedLines::new(&base_text, published_text)
+                .exceeds_baseline(&directory.scanned_commit);
+        self.counts.notice_count += usize::from(is_announced && self.workload.checkout_count > 1);
         let removed = Vec::from_iter(old.difference(&new).filter(|word| !ledger.is_deleted(word)));
         let is_lost = |word: &&Identifier| {
             directory.has_restarted || ![index, IMPORT_WRITER].contains(&ledger.authors[**word])
@@ -194,7 +210,8 @@ impl<'a> History<'a> {
         {
             match directory.write_count {
                 1 => self.counts.shared_discard_count += 1,
-                _ => self.counts.shared_edited_discard_count += 1,
+                _ if is_announced => self.counts.announced_discard_count += 1,
+                _ => self.counts.shared_discard_count += 1,
             }
         }
         let tombstones = segments

@@ -116,7 +116,7 @@ pub const HOSTILE_WITHOUT_BASELINES: Workload = Workload {
     ..HOSTILE
 };
 
-/// The first four fields count scans, and the others count deliberate edits of the current text.
+/// The first five fields count scans, and the others count deliberate edits of the current text.
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
     /// Published an unintended deletion of another directory's text, or one by a power loss.
@@ -125,8 +125,10 @@ pub struct Counts {
     pub resurrection_count: usize,
     /// Published the deletion of uncommitted text by a git command that returned to `HEAD`.
     pub shared_discard_count: usize,
-    /// The same, but the file was written more than once before the scan.
-    pub shared_edited_discard_count: usize,
+    /// The same with a notice, after the file was written more than once before the scan.
+    pub announced_discard_count: usize,
+    /// Published any change with a notice.
+    pub notice_count: usize,
     pub observed_count: usize,
     /// Observed edits that started a hold.
     pub needless_count: usize,
@@ -157,7 +159,8 @@ impl AddAssign for Counts {
         self.loss_count += other.loss_count;
         self.resurrection_count += other.resurrection_count;
         self.shared_discard_count += other.shared_discard_count;
-        self.shared_edited_discard_count += other.shared_edited_discard_count;
+        self.announced_discard_count += other.announced_discard_count;
+        self.notice_count += other.notice_count;
         self.observed_count += other.observed_count;
         self.needless_count += other.needless_count;
         self.formatter_hold_count += other.formatter_hold_count;
@@ -170,12 +173,13 @@ impl fmt::Display for Counts {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{} losses, {} resurrections, {} shared discards and {} with another write, \
+            "{} losses, {} resurrections, {} shared discards and {} with a notice, notices in {:.2}% of edits, \
              needless holds in {:.2}% of edits ({:.2}% without the formatter), {:.2}% of proven edits delayed",
             self.loss_count,
             self.resurrection_count,
             self.shared_discard_count,
-            self.shared_edited_discard_count,
+            self.announced_discard_count,
+            self.get_edit_percentage(self.notice_count),
             self.get_needless_percentage(),
             self.get_needless_percentage_without_formatter(),
             100.0 * self.delayed_count as f64 / self.proven_count as f64,

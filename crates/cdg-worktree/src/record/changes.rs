@@ -11,6 +11,7 @@ use super::files::plan_updates;
 use super::holds::{ScanFacts, list_candidates};
 use super::origins::ChangeGroup;
 use super::provenance::{DeltaLists, ProtectedOrigins, Provenance};
+use super::replacements::REPLACEMENT_ACTOR_TAG;
 use super::state::add_tips;
 use super::{Cause, FileUpdate, Recorder, list_suffixed_paths, write_updates};
 use crate::capture::index_editor::IndexEditor;
@@ -141,10 +142,26 @@ impl Recorder<'_> {
                 is_git,
             )?);
         }
-        let (document, changes) = (
-            self.replica.get_document(),
-            masked.as_deref().unwrap_or(changes),
-        );
+        let Some(mut masked) = masked else {
+            return self.plan_caused_updates(shown, changes, origin, time_ms);
+        };
+        let updates = self.plan_caused_updates(shown, &masked, origin, time_ms)?;
+        let quarantined_paths = self.quarantine_restored_parts(shown, &masked, &updates, origin)?;
+        if quarantined_paths.is_empty() {
+            return Ok(updates);
+        }
+        masked.retain(|change| !quarantined_paths.contains(&change.path));
+        self.plan_caused_updates(shown, &masked, origin, time_ms)
+    }
+
+    fn plan_caused_updates(
+        &mut self,
+        shown: &Frontier,
+        changes: &[FileChange],
+        origin: &Origin<'_>,
+        time_ms: u64,
+    ) -> Result<Vec<FileUpdate>> {
+        let document = self.replica.get_document();
         let mut updates = plan_updates(document, shown, changes, origin.get_moves())?;
         match origin {
             _ if updates.is_empty() => {}
@@ -224,6 +241,9 @@ impl Recorder<'_> {
             };
             (version, git_cause) = match is_discard {
                 true => self.write_discard(publish)?,
+                false if split.has_replacement => {
+                    self.write_with_tag(REPLACEMENT_ACTOR_TAG, publish)?
+                }
                 false => publish(self)?,
             };
         }

@@ -22,7 +22,7 @@ use super::checkout_rules::{ImportRules, is_initially_forced};
 use super::journal::{BatchFilter, JournalBatch};
 use super::markers::MarkerAction;
 use super::state::{PendingCheckout, ShownHold, add_tips};
-use super::{Recorder, read_content};
+use super::{Recorder, ReplacedContent, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
 use crate::disk::content::FileContent;
@@ -59,6 +59,8 @@ pub struct CheckoutReport {
     pub blocked_files: Vec<BlockedFile>,
     /// The updated files that have conflicts.
     pub conflicted_paths: Vec<String>,
+    #[serde(skip)]
+    pub replacements: Vec<ReplacedContent>,
     /// Whether recording the disk and checking out again would update more files.
     #[serde(skip)]
     pub(crate) has_unrecorded_changes: bool,
@@ -70,6 +72,7 @@ impl CheckoutReport {
         self.conflicted_paths
             .retain(|path| !later.updated_paths.contains(path));
         later.conflicted_paths.append(&mut self.conflicted_paths);
+        later.replacements.append(&mut self.replacements);
         later.updated_paths.append(&mut self.updated_paths);
         later.updated_paths.sort_unstable();
         later.updated_paths.dedup();
@@ -217,6 +220,7 @@ impl Recorder<'_> {
             paths.remove(&path);
             report.block_file(&path, &WriteError::AbsentSubmodule);
         }
+        report.replacements = self.save_replacements(&target)?;
         let checkout = PendingCheckout {
             nonce: rand::random(),
             target,

@@ -35,6 +35,7 @@ mod overlays;
 mod provenance;
 mod redactions;
 mod replaced_versions;
+mod replacements;
 mod saved_commits;
 mod sessions;
 pub mod state;
@@ -60,6 +61,7 @@ pub use journal::BatchFilter;
 pub use lease::RecordLease;
 pub use overlay_state::Overlays;
 pub use provenance::DeltaLists;
+pub use replacements::ReplacedContent;
 pub use saved_commits::is_saved_commit_branch;
 pub use untracked_files::read_untracked_content;
 

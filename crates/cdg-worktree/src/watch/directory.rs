@@ -14,7 +14,7 @@ use crate::capture::disk_state::DiskState;
 use crate::disk::scan::Scope;
 use crate::error::Result;
 use crate::git::Repository;
-use crate::hold_status::HoldStatus;
+use crate::hold_status::{HoldStatus, ReplacementStatus};
 use crate::layout::Layout;
 use crate::locks::retry_after_revocation;
 use crate::record::{BlockedFile, BranchStatus, Timeouts};
@@ -320,6 +320,10 @@ impl DirectoryWatcher {
         }
         if !result.conflicted_paths.is_empty() {
             report(WatchEvent::Conflicted(layout, &result.conflicted_paths));
+        }
+        for content in &result.replacements {
+            let status = ReplacementStatus::new(content, layout, layout.get_root());
+            report(WatchEvent::Replaced(layout, &status));
         }
         for file in result
             .blocked_files

@@ -19,7 +19,7 @@ use cdg_delta::BlobId;
 
 use crate::automatic::Recording;
 use crate::error::{Error, Result};
-use crate::hold_status::HoldStatus;
+use crate::hold_status::{HoldStatus, ReplacementStatus};
 use crate::layout::Layout;
 use crate::locks::lock_file;
 use crate::record::{BlockedFile, BranchStatus};
@@ -56,6 +56,7 @@ pub enum WatchEvent<'a> {
     Held(&'a Layout, &'a HoldStatus),
     /// A hold that has been accepted, dropped or superseded, or whose difference has vanished.
     HoldEnded(&'a Layout, &'a HoldStatus),
+    Replaced(&'a Layout, &'a ReplacementStatus),
     Blocked(&'a Layout, &'a BlockedFile),
     /// A file that was not quarantined at the previous checkout.
     Quarantined(&'a Layout, &'a str),

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use cdg_api::patch::{FilePatch, PatchBuilder};
 use cdg_api::revisions::PathFilter;
 use cdg_graph::Frontier;
-use cdg_worktree::{HoldStatus, Worktree};
+use cdg_worktree::{HoldStatus, ReplacedContent, ReplacementStatus, Worktree};
 use serde::Serialize;
 
 use super::output::{Printer, Style, escape_controls};
@@ -24,6 +24,17 @@ pub struct HoldView {
 pub fn list_holds(worktree: &mut Worktree) -> Result<Vec<HoldStatus>> {
     let current_directory = std::env::current_dir().context("cannot read the current directory")?;
     Ok(worktree.describe_holds(&current_directory)?)
+}
+
+/// Adds commands for the current directory to `replacements`.
+pub fn describe_replacements(
+    worktree: &Worktree,
+    replacements: &[ReplacedContent],
+) -> Result<Vec<ReplacementStatus>> {
+    let current_directory = std::env::current_dir().context("cannot read the current directory")?;
+    Ok(Vec::from_iter(replacements.iter().map(|content| {
+        ReplacementStatus::new(content, worktree.get_layout(), &current_directory)
+    })))
 }
 
 pub fn filter_holds(worktree: &mut Worktree, filter: &PathFilter) -> Result<Vec<HoldStatus>> {

@@ -8,13 +8,14 @@ use anyhow::Result;
 
 use cdg_graph::Frontier;
 use cdg_worktree::{
-    BlockedFile, BranchStatus, Error, HoldStatus, LocalThread, QUARANTINE_ADVICE, UnrecordedFile,
-    Warning, find_enabled_project, is_held_branch, is_saved_commit_branch, list_setup_warnings,
-    record_removed_directories,
+    BlockedFile, BranchStatus, Error, HoldStatus, LocalThread, QUARANTINE_ADVICE,
+    ReplacementStatus, UnrecordedFile, Warning, find_enabled_project, is_held_branch,
+    is_saved_commit_branch, list_setup_warnings, record_removed_directories,
 };
 use serde::Serialize;
 use serde_json::json;
 
+use super::holds::describe_replacements;
 use super::output::{FormatArguments, Printer, Style, format_count};
 
 const MAX_SECTION_LENGTH: usize = 20;
@@ -23,7 +24,7 @@ const SETUP_TITLE: &str = "Set-up warnings";
 
 #[derive(clap::Args)]
 pub struct StatusArguments {
-    /// Discard the capture warnings after printing them
+    /// Discard the capture warnings and the notices of replaced content after printing them
     #[arg(long)]
     clear_warnings: bool,
     #[command(flatten)]
@@ -52,6 +53,7 @@ struct Status {
     watching: bool,
     unmerged_branches: Vec<Arc<str>>,
     holds: Vec<HoldStatus>,
+    replacements: Vec<ReplacementStatus>,
     conflicted_paths: BTreeSet<Arc<str>>,
     /// Files whose conflicts depend on a pending transcript.
     unchecked_paths: BTreeSet<Arc<str>>,
@@ -136,6 +138,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         watching: layout.is_watched()?,
         unmerged_branches,
         holds: super::holds::list_holds(&mut worktree)?,
+        replacements: describe_replacements(&worktree, &worktree.list_replacements()?)?,
         conflicted_paths: paths.conflicted,
         unchecked_paths: paths.unchecked,
         pending_paths: worktree.list_spooled_paths()?,
@@ -222,6 +225,11 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
         "Held changes, which are not on the branch (use `cdg conflicts` to see them)",
         (status.holds.iter())
             .map(|hold| format!("{}; {}", hold.format_summary(), hold.format_advice())),
+    )?;
+    print_section(
+        printer,
+        "Replaced in other directories (use `cdg status --clear-warnings` to dismiss)",
+        status.replacements.iter().map(ToString::to_string),
     )?;
     print_section(
         printer,

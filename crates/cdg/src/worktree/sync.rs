@@ -17,7 +17,7 @@ use cdg_worktree::{
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 
-use super::holds::{list_holds, print_hold};
+use super::holds::{describe_replacements, list_holds, print_hold};
 use super::output::{FormatArguments, Printer, Style, escape_controls, format_count};
 use super::unrecorded::print_unrecorded_files;
 
@@ -279,6 +279,8 @@ pub fn run_sync(arguments: &SyncArguments) -> Result<()> {
     result["checkout"] = json!(checkout);
     let holds = list_holds(&mut worktree)?;
     result["holds"] = json!(holds);
+    let replacements = describe_replacements(&worktree, &checkout.replacements)?;
+    result["replacements"] = json!(replacements);
     result["previous_threads"] = json!(previous_threads);
     let quarantined_paths = worktree.list_quarantined_paths()?;
     result["quarantined_paths"] = json!(quarantined_paths);
@@ -295,6 +297,9 @@ pub fn run_sync(arguments: &SyncArguments) -> Result<()> {
         }
         print_checkout(printer, &checkout)?;
         (holds.iter()).try_for_each(|status| print_hold(printer, status))?;
+        for status in &replacements {
+            printer.print_styled(Style::Yellow, format!("REPLACED: {status}"))?;
+        }
         print_unrecorded_files(printer, &unrecorded_files)?;
         let rename_notice = format_rename_notice(&thread).filter(|_| thread.get_name() != old_name);
         let departure = branch.departure.iter().filter(|_| branch != old_branch);

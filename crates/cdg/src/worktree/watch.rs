@@ -107,6 +107,11 @@ fn describe_event(event: WatchEvent<'_>, has_server: bool) -> (Option<&Layout>, 
                 status.hold.paths.join(", ")
             ),
         ),
+        WatchEvent::Replaced(layout, status) => (
+            Some(layout),
+            json!({ "event": "replaced", "replacement": status }),
+            format!("REPLACED: {status}"),
+        ),
         WatchEvent::Blocked(layout, file) => (
             Some(layout),
             json!({ "event": "blocked", "path": file.path, "reason": file.reason }),

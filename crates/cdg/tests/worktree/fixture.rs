@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, LazyLock, mpsc};
 
 use cdg_client::{Replica, Store};
 use cdg_testkit::{DEFAULT_TIMEOUT, Endpoint, run_command, wait_until};
@@ -15,6 +15,12 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_cdg");
 pub const THREAD: &str = "shop/tax";
 pub const TAX_SOURCE: &str =
     "RATE = 7\n\ndef add_tax(price):\n    return price * (100 + RATE) / 100\n";
+
+/// Returns [`BINARY`], unless `CDG_TEST_BINARY` names another build, such as an optimized one.
+pub fn get_binary() -> &'static str {
+    static PATH: LazyLock<Option<String>> = LazyLock::new(|| std::env::var("CDG_TEST_BINARY").ok());
+    PATH.as_deref().unwrap_or(BINARY)
+}
 
 /// As [`fs::write`], but in a child process. A child that another test thread is starting would hold a
 /// copy of this process's descriptor, and cdg does not record a file that is open for writing.
@@ -138,7 +144,7 @@ impl Checkout {
 
     #[track_caller]
     pub fn run_cdg(&self, arguments: &str) -> String {
-        run_command(&mut self.create_command(BINARY, arguments)).unwrap()
+        run_command(&mut self.create_command(get_binary(), arguments)).unwrap()
     }
 
     #[track_caller]
@@ -149,7 +155,10 @@ impl Checkout {
     /// Expects exit status 1, and returns standard output followed by standard error.
     #[track_caller]
     pub fn run_failing(&self, arguments: &str) -> String {
-        let output = self.create_command(BINARY, arguments).output().unwrap();
+        let output = self
+            .create_command(get_binary(), arguments)
+            .output()
+            .unwrap();
         assert_eq!(output.status.code(), Some(1), "{output:?}");
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
     }
@@ -158,7 +167,7 @@ impl Checkout {
     #[track_caller]
     /// Returns the hook's output, which must be empty unless it reports a hold.
     pub fn run_hook(&self, arguments: &str, input: &[u8]) -> String {
-        let mut command = self.create_command(BINARY, &format!("hook {arguments}"));
+        let mut command = self.create_command(get_binary(), &format!("hook {arguments}"));
         command
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
@@ -266,7 +275,7 @@ impl Checkout {
     }
 
     pub fn start_watcher(&self) -> Watcher {
-        let mut command = self.create_command(BINARY, "watch --json");
+        let mut command = self.create_command(get_binary(), "watch --json");
         command.stdout(Stdio::piped());
         let mut process = command.spawn().unwrap();
         let lines = BufReader::new(process.stdout.take().unwrap()).lines();

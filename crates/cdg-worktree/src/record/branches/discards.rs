@@ -30,7 +30,16 @@ impl Recorder<'_> {
         write: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         self.state.branches.accepted = self.join_versions([&self.state.branches.accepted.clone()]);
-        self.replica.set_actor_tag(Some(DISCARD_ACTOR_TAG));
+        self.write_with_tag(DISCARD_ACTOR_TAG, write)
+    }
+
+    /// Makes `write` use actors of its own, which carry `tag`.
+    pub(in crate::record) fn write_with_tag<T>(
+        &mut self,
+        tag: u64,
+        write: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.replica.set_actor_tag(Some(tag));
         let result = write(self);
         self.replica.set_actor_tag(self.state.actor_tag);
         result

@@ -22,6 +22,7 @@ use crate::file_update::FileUpdate;
 use crate::git::{BaselineFile, GitBaseline, UnmergedLines};
 use crate::record::inheritance::{EarlierThreads, InheritedChanges};
 use crate::record::provenance::Provenance;
+use crate::record::replacements::removes_uncommitted_content;
 use crate::record::{Recorder, read_content};
 
 /// What a scan knows beyond the files. The default describes changes that git has made.
@@ -74,6 +75,8 @@ pub struct SplitUpdates {
     pub holds: Vec<PlannedHold>,
     /// Whether `published` has a change that would be held if another directory were known to follow.
     pub has_discard: bool,
+    /// Whether `published` has any other change that can follow git's discard of what it removes.
+    pub has_replacement: bool,
 }
 
 /// Which parts of a candidate are held.
@@ -160,7 +163,7 @@ impl Recorder<'_> {
         facts: Option<&ScanFacts<'_>>,
     ) -> Result<SplitUpdates> {
         let mut decisions = Vec::from_iter(candidates.iter().map(|_| Decision::default()));
-        let mut has_discard = false;
+        let (mut has_discard, mut replaced_files) = (false, BTreeMap::new());
         if let Some(facts) = facts {
             let mut context = self.load_gate_context(base, &candidates, facts)?;
             let has_follower = self.has_other_follower();
@@ -181,11 +184,21 @@ impl Recorder<'_> {
                 context.provenance.protects_requested = false;
                 decisions[index] = self.decide_candidate(&candidates[index], &mut context)?;
             }
+            replaced_files = context.baseline_files;
+            let unreplaced_paths = facts.git_baseline.map(|git| &git.unreplaced_paths);
+            for path in unreplaced_paths.into_iter().flatten() {
+                replaced_files.remove(path);
+            }
+            replaced_files.retain(|path, _| !facts.proven_paths.contains(path));
         }
         let groups = hold_dependent_paths(&candidates, &mut decisions);
         let (mut split, mut holds) = (SplitUpdates::default(), BTreeMap::new());
         for ((candidate, decision), group) in candidates.into_iter().zip(decisions).zip(groups) {
             let [published, held] = split_candidate(candidate, &decision);
+            split.has_replacement |= published.as_ref().is_some_and(|update| {
+                let baseline = (update.old.as_ref()).and_then(|(path, _)| replaced_files.get(path));
+                baseline.is_some_and(|baseline| removes_uncommitted_content(update, baseline))
+            });
             split.published.extend(published);
             if let Some((update, reason)) = held.zip(decision.reason) {
                 let updates = Vec::new();

@@ -8,6 +8,7 @@ mod file;
 mod quarantine;
 mod quarantined_text;
 mod remnants;
+mod restored_text;
 mod saved_files;
 mod secrets;
 

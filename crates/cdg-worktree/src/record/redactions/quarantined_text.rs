@@ -84,7 +84,21 @@ impl Recorder<'_> {
                 text,
             );
         }
-        let mut digests = DigestFile::compute(self.capture.get_layout(), text, &ranges);
+        self.save_range_digests(path, text, &ranges)
+    }
+
+    /// Saves the digests of the byte `ranges` of `text`, apart from those that a recorded file has.
+    pub(super) fn save_range_digests(
+        &mut self,
+        path: &str,
+        text: &str,
+        ranges: &[Range<usize>],
+    ) -> Result<()> {
+        let (version, document) = (
+            self.state.get_shown_version(path),
+            self.replica.get_document(),
+        );
+        let mut digests = DigestFile::compute(self.capture.get_layout(), text, ranges);
         for file in document.list_files(&version)? {
             // The digests of an unreadable file's text stay, which only masks more.
             if let Ok(Some(content)) = read_content(document, &version, &file.path) {

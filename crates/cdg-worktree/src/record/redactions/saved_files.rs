@@ -8,6 +8,7 @@ use cdg_graph::DeltaId;
 
 use super::file::RedactedFile;
 use super::quarantine::{has_edited_redaction, list_lines};
+use super::restored_text::find_new_parts;
 use crate::disk::content::FileChange;
 use crate::error::Result;
 use crate::quarantine_digests::QuarantineDigests;
@@ -24,16 +25,17 @@ impl Recorder<'_> {
     ) -> Result<(Vec<FileChange>, Vec<String>)> {
         let mut digests = QuarantineDigests::load(self.capture.get_layout())?;
         let (mut masked_changes, mut omitted_paths) = (changes.to_vec(), Vec::new());
-        let mut redacted_files = BTreeMap::new();
+        let (mut redacted_files, mut restorable_parts) = (BTreeMap::new(), Vec::new());
         if self.replica.get_document().get_redaction_count() > 0 {
             (masked_changes, omitted_paths) =
                 self.mask_changes(base, false, changes, &BTreeMap::new())?;
             let document = self.replica.get_document();
-            for path in document.list_redacted_paths(base)? {
-                if let Some(path) = tree_paths.get(&*path) {
-                    redacted_files.insert(path, RedactedFile::load(document, base, path)?);
-                }
+            let paths = document.list_redacted_paths(base)?;
+            let paths = BTreeSet::from_iter(paths.iter().map(ToString::to_string));
+            for path in tree_paths.iter().filter(|path| paths.contains(*path)) {
+                redacted_files.insert(path, RedactedFile::load(document, base, path)?);
             }
+            restorable_parts = self.compute_restorable_parts(base, &paths)?;
         }
         let quarantined_paths = self.state.quarantine.list_paths();
         let is_sensitive =
@@ -63,7 +65,10 @@ impl Recorder<'_> {
                         !file.is_text || has_edited_redaction(&file.content, Some(content))
                     }
                     // A new file may be the removed one.
-                    (_, None) => has_sensitive_removal,
+                    (_, None) => {
+                        has_sensitive_removal
+                            || !find_new_parts(&restorable_parts, None, content).is_empty()
+                    }
                     _ => is_sensitive(&change.path),
                 };
                 !has_fragment && !may_keep_remnant

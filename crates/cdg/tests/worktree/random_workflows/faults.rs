@@ -9,7 +9,7 @@ use rand::prelude::*;
 
 use super::Workflow;
 use super::ledger::{count_lines, read_files};
-use crate::fixture::BINARY;
+use crate::fixture::get_binary;
 
 const MAX_CHECKOUT_COUNT: usize = 4;
 
@@ -24,7 +24,7 @@ fn format_restart_command(command: &str) -> String {
 impl Workflow {
     pub(super) fn kill_sync(&mut self, index: usize) {
         self.log_step(index, "killed sync");
-        let mut command = self.checkouts[index].create_command(BINARY, "sync");
+        let mut command = self.checkouts[index].create_command(get_binary(), "sync");
         let mut process = command
             .stdout(Stdio::null())
             .stderr(Stdio::null())
@@ -112,6 +112,6 @@ impl Workflow {
         expectation.returning_lines.extend(removed_lines);
         self.buffers
             .retain(|(other_index, _), _| *other_index != index);
-        checkout.run_shell(&format_restart_command(&format!("{BINARY} status")));
+        checkout.run_shell(&format_restart_command(&format!("{} status", get_binary())));
     }
 }

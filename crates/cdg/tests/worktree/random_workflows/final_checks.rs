@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 
 use super::ledger::{Ledger, SECRET, format_prompt, read_files};
-use crate::fixture::{BINARY, Checkout};
+use crate::fixture::{Checkout, get_binary};
 
 /// Checks that the thread holds the files on disk, and that each line leads to its own prompt.
 pub fn check_history(ledger: &mut Ledger, checkout: &Checkout) {
@@ -84,7 +84,7 @@ pub fn check_secrets(checkout: &Checkout) {
     let store = checkout.run_json("status")["store"].take();
     let output = checkout
         .create_command(
-            BINARY,
+            get_binary(),
             &format!(
                 "redact --text {SECRET} --dry-run --thread-only --store {}",
                 store.as_str().unwrap()

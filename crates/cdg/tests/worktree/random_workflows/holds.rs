@@ -4,7 +4,7 @@ use rand::prelude::*;
 use serde_json::Value;
 
 use super::Workflow;
-use crate::fixture::BINARY;
+use crate::fixture::get_binary;
 
 impl Workflow {
     /// Accepts or drops one of the holds that checkout `index` lists, of any directory.
@@ -50,7 +50,7 @@ impl Workflow {
         let option = if should_accept { "" } else { "--source HEAD" };
         let arguments = format!("resolve {path} --hold {id} {option}");
         let output = self.checkouts[index]
-            .create_command(BINARY, &arguments)
+            .create_command(get_binary(), &arguments)
             .output()
             .unwrap();
         if !output.status.success() {

@@ -6,6 +6,7 @@
 //! `CDG_FIRST_SEED`, `CDG_SEED_COUNT` and `CDG_THREAD_COUNT` select other seeds. A seed fixes the
 //! actions, but not the timing of watchers and kills. `CDG_KEEP_FAILURES` keeps the checkouts of failed seeds.
 //! `CDG_SHRINK` minimizes each failing history, and `CDG_HISTORIES` replays printed histories instead of seeds.
+//! `CDG_TEST_BINARY` selects another build of cdg.
 
 mod editing;
 mod faults;
@@ -25,7 +26,7 @@ use cdg_testkit::{Cluster, Endpoint, LinkState, Network};
 use rand::prelude::*;
 use rand_chacha::ChaCha12Rng;
 
-use crate::fixture::{BINARY, Checkout, Watcher, skip_without};
+use crate::fixture::{Checkout, Watcher, get_binary, skip_without};
 use history::{Failure, History, Step, shrink_failure};
 use ledger::{Expectation, Ledger, SECRET, read_files};
 
@@ -307,7 +308,7 @@ impl Workflow {
         self.insert_line(index);
         self.log_step(index, format!("merge {name}"));
         let output = self.checkouts[index]
-            .create_command(BINARY, &format!("merge {name}"))
+            .create_command(get_binary(), &format!("merge {name}"))
             .output()
             .unwrap();
         assert!(
@@ -364,7 +365,7 @@ fn list_selected_histories() -> Vec<History> {
 
 #[test]
 fn no_line_is_lost_resurrected_doubled_leaked_or_wrongly_linked() {
-    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let cluster = Cluster::start(get_binary(), 1).unwrap();
     let (endpoint, can_restart) = (cluster.get_endpoint(), can_restart());
     let histories = Mutex::new(list_selected_histories().into_iter());
     let failed_seeds = Mutex::new(Vec::new());

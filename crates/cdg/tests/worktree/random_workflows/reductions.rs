@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::history::History;
 use super::{can_restart, run_history};
-use crate::fixture::{BINARY, Checkout};
+use crate::fixture::{Checkout, get_binary};
 use crate::holds::{assert_hold, resolve_holds};
 use crate::owners::{create_origin, create_pair, sync_all};
 
@@ -342,7 +342,7 @@ fn a_file_is_no_longer_blocked_after_a_reset_discards_its_update() {
     let (_cluster, origin) = create_origin();
     let [owner, guest] = create_pair(&origin, "blocked");
     owner.run_steps("echo second >> notes.txt; cdg sync");
-    guest.run_shell(&format!("{BINARY} sync 3>> notes.txt || true"));
+    guest.run_shell(&format!("{} sync 3>> notes.txt || true", get_binary()));
     let list_blocked_files = || guest.run_json("status")["blocked_files"].take();
     assert_eq!(list_blocked_files()[0]["path"], "notes.txt");
     guest.run_steps("git reset -q --hard; cdg sync");
@@ -366,7 +366,7 @@ fn seeds_that_found_bugs_pass() {
     if !can_restart() {
         return;
     }
-    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let cluster = Cluster::start(get_binary(), 1).unwrap();
     for seed in [
         18, 2021, 2024, 2032, 2172, 2196, 10425, 10643, 15286, 15367, 15532, 16024,
     ] {

@@ -1,0 +1,115 @@
+//! Quarantines what an edit has kept of a redacted text that git has restored.
+//!
+//! Invariant: a part of a redacted text that git still has is recorded in its file only by `cdg add`, or
+//! with evidence that the writer started from the placeholders. That evidence is a previous scan that saw
+//! them, together with a proof or an unchanged inode. Git never writes into a file.
+//!
+//! The parts are computed from git's files for each such save, so no digest of a part outlasts a redaction.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use cdg_client::{ErasedDigest, find_digest_matches};
+use cdg_delta::{BlobId, list_redacted_parts};
+use cdg_graph::DeltaId;
+
+use super::MIN_DISTINCTIVE_LENGTH;
+use crate::disk::content::{FileChange, FileContent};
+use crate::error::Result;
+use crate::record::changes::Origin;
+use crate::record::{FileUpdate, Recorder};
+
+/// Lists the byte ranges of `new` that match one of `parts` which `old` lacks.
+pub(super) fn find_new_parts(
+    parts: &[ErasedDigest],
+    old: Option<&FileContent>,
+    new: &FileContent,
+) -> Vec<Range<usize>> {
+    let old_matches = old.map_or(Vec::new(), |old| find_digest_matches(parts, &old.bytes));
+    let old_indexes = BTreeSet::from_iter(old_matches.into_iter().map(|(index, _)| index));
+    let matches = find_digest_matches(parts, &new.bytes).into_iter();
+    Vec::from_iter(
+        matches.filter_map(|(index, range)| (!old_indexes.contains(&index)).then_some(range)),
+    )
+}
+
+/// Returns whether the writer of `update` is known to have started from the recorded file.
+fn continues_recorded_file(update: &FileUpdate, origin: &Origin<'_>) -> bool {
+    let (Origin::Disk(disk), Some((path, old))) = (origin, &update.old) else {
+        return false;
+    };
+    let is_unreplaced =
+        (disk.facts.git_baseline).is_some_and(|git| git.unreplaced_paths.contains(path));
+    disk.old_blobs.get(path) == Some(&BlobId::compute(&old.bytes))
+        && (is_unreplaced || update.get_hunks().iter().all(|hunk| hunk.is_proven))
+}
+
+impl Recorder<'_> {
+    /// Computes the parts of the redacted texts that git has in the files at `paths`.
+    pub(super) fn compute_restorable_parts(
+        &mut self,
+        base: &[DeltaId],
+        paths: &BTreeSet<String>,
+    ) -> Result<Vec<ErasedDigest>> {
+        let files = self.read_git_versions(base, paths)?;
+        let store = self.replica.get_store();
+        let (digests, mut texts) = (store.read_erased_digests(), BTreeSet::new());
+        for (_, content) in &files {
+            let blob = BlobId::compute(&content.bytes);
+            let ranges = store.list_blob_ranges(blob)?;
+            texts.extend(list_redacted_parts(&content.bytes, &ranges));
+            texts.extend(store.is_blob_redacted(blob)?.then_some(&content.bytes[..]));
+            let text = content.as_text().unwrap_or_default();
+            texts.extend((digests.find_texts(MIN_DISTINCTIVE_LENGTH, text)).map(str::as_bytes));
+        }
+        Ok(Vec::from_iter(
+            texts.into_iter().flat_map(ErasedDigest::compute_parts),
+        ))
+    }
+
+    /// Quarantines each file of `updates` that gains a part of a redacted text which git may have restored,
+    /// and returns their paths. `updates` lead from `base` to the masked `changes`.
+    pub(in crate::record) fn quarantine_restored_parts(
+        &mut self,
+        base: &[DeltaId],
+        changes: &[FileChange],
+        updates: &[FileUpdate],
+        origin: &Origin<'_>,
+    ) -> Result<Vec<String>> {
+        let redacted_paths = self.replica.get_document().list_redacted_paths(base)?;
+        let mut paths = BTreeSet::from_iter(changes.iter().map(|change| change.path.clone()));
+        paths = &paths & &BTreeSet::from_iter(redacted_paths.iter().map(ToString::to_string));
+        for update in updates {
+            if let Some((path, _)) = &update.old
+                && paths.contains(path)
+                && continues_recorded_file(update, origin)
+            {
+                paths.remove(path);
+            }
+        }
+        let mut quarantined_paths = Vec::new();
+        if paths.is_empty() || updates.is_empty() {
+            return Ok(quarantined_paths);
+        }
+        let parts = self.compute_restorable_parts(base, &paths)?;
+        for FileUpdate { old, new, .. } in updates {
+            // A new file may be a restored one that was moved or copied. Git does neither.
+            let may_be_restored = match old {
+                Some((path, _)) => paths.contains(path),
+                None => matches!(origin, Origin::Disk(_)),
+            };
+            let Some((path, new)) = new.as_ref().filter(|_| may_be_restored) else {
+                continue;
+            };
+            let ranges = find_new_parts(&parts, old.as_ref().map(|(_, old)| old), new);
+            if !ranges.is_empty() && !self.state.quarantine.is_released(path) {
+                if let Some(text) = new.as_text() {
+                    self.save_range_digests(path, text, &ranges)?;
+                }
+                self.quarantine_files(std::slice::from_ref(path))?;
+                quarantined_paths.push(path.clone());
+            }
+        }
+        Ok(quarantined_paths)
+    }
+}
