@@ -635,7 +635,9 @@ impl Session {
             has_requests
                 || !self.is_open
                 || self.uploader.is_waiting_for_host()
-                || self.blobs.is_waiting_for_node(),
+                || self.blobs.is_waiting_for_node()
+                // A cache stays connected for seconds after a download, and more probably follows.
+                || (self.follower.as_ref()).is_some_and(|follower| follower.cache.is_some()),
         );
         if let Some(follower) = &mut self.follower {
             follower.flush_output(transport);

@@ -149,6 +149,30 @@ fn caches_outlast_the_host() {
 }
 
 #[test]
+fn silent_host_costs_at_most_three_seconds() {
+    let storm = Storm {
+        replica_count: 80,
+        keystroke_count: 30_000,
+        transcript_bytes: 580_000,
+        link_bytes_per_second: 100_000_000,
+        ..STORM
+    };
+    let healthy = run_cached_storm(storm, 0, CACHE_COUNT, |_| {}, |_, _| {});
+    let outcome = run_faulty_storm(
+        storm,
+        CACHE_COUNT,
+        |_| {},
+        healthy.acknowledged_ms * 2 / 3,
+        |cluster| cluster.stop_node(find_host(cluster), StopMode::PowerLoss),
+    );
+    println!("{outcome:?}; healthy {healthy:?}");
+    assert!(
+        outcome.rejoined_ms <= healthy.rejoined_ms + MAX_FAULT_COST_MS,
+        "{outcome:?}; healthy {healthy:?}"
+    );
+}
+
+#[test]
 #[ignore = "prints the figures of large storms, and needs several gigabytes"]
 fn measure_cached_storms() {
     // Each machine has one replica, with the backlogs of four.
