@@ -20,6 +20,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} knows no host for some shards."
+      - alert: CdgLogDiscarded
+        expr: increase(cdg_discarded_logs_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} discarded entries that a forced recovery replaced."
       - alert: CdgReplicaLagging
         expr: cdg_unhealthy_shards > 0
         for: 10m

@@ -57,11 +57,41 @@ The simulator found three problems in the first version, in 16 of 1,000 seeds an
   node as the one bad disk, and the simulator's disasters now do so where a node was excluded from a quorum.
 
 A model that did not write that allowance reviewed it. The evidence is equal, and the fault model predates it. But the outcome is a loss after the
-failure of one disk, so it is [an open bug](bugs/excluded_nodes_accept_lost_writes.md). With four nodes, the returning nodes acknowledged a write on the earlier timeline in all
+failure of one disk, so it became [a bug](bugs/excluded_nodes_accept_lost_writes.md). With four nodes, the returning nodes acknowledged a write on the earlier timeline in all
 four variants that were tried, and the cluster later discarded it. One such history with three nodes lost nothing.
 
 The allowance also removes the fault, where it could excuse only the later writes. A trial that kept the fault and excused those passed 1,500 seeds from 1000,
 including the checks of earlier writes, timelines and liveness. It did not count how many seeds had such a loss, and is not committed.
+
+## Disks that lack a forced recovery
+
+Two recoveries skip a node that can be a forced voter: the one by witness reports, and that of one of two voters. With a bad disk, both let the
+excluded nodes continue the earlier timeline.
+
+| Option | Result |
+| --- | --- |
+| Never skip a report | It closes the case, and ends every reboot beside a dead node. |
+| Skip only if a reporter has run without a restart | Rejected on paper. It ends the promise for a power loss, and an excluded node may have been cut off instead of stopped. |
+| Treat a disk that is behind its marker as damaged | Rejected on paper: it discards data that a forced recovery may need. |
+| Use the marker's floors as the evidence | No change of the marker, but a process that is still recovering has none. |
+| **An empty disk skips no report; the marker has epochs; every node is asked for its set** | Built. An old disk still continues unless there is evidence of a forced recovery. |
+
+The price is that an empty disk beside a dead node now waits for that node or for `force-recover` in every cluster, as it did with three voters and
+no witness. Three tests that expected it to continue now expect that wait, and also run an old disk. A rebooted voter of a demoted group waits 400 ms more.
+
+The model now also gives a node an empty disk, or an old one with its marker, after the forced recovery. `empty-disk-skips-replica` and
+`marker-omits-epoch` have counterexamples in `force-demoted` and `force-witness`; the latter is [the remaining limit](bugs/excluded_nodes_accept_lost_writes.md).
+
+The first version of these rules passed the exhaustive search with one campaign, 3,000 seeds of the simulator, and every scenario. Random walks with
+two and four campaigns then found two losses, each after a disk was lost in the middle of a forced recovery. In one, the forced voters had committed a pending demotion, so only
+the learner held an entry. In the other, only the learner held the committed forced set. Each got a rule and a scripted test (`recovery-ignores-learner`,
+`floor-ignores-proposed-voter`); random walks of 15,000,000 steps miss both, so the exhaustive searches matter. With such a disk, the model excuses the
+entries of an epoch that has not committed a set, since that epoch has served nobody.
+
+| Case, with the check of electability | Campaigns | States | Result |
+| --- | --- | --- | --- |
+| `force-demoted`, now with a reboot; `force-witness` | 1 | 69,853,868; 23,120,218 | Complete |
+| `force-demoted`, `force-witness`, `force-move` | 4 | 15,000,000 random steps each | No violation |
 
 ## Fault runs
 

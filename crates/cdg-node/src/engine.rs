@@ -121,6 +121,8 @@ impl Engine {
                 recovery_mask: get_recovery_mask(config.replication.restore_id),
                 extract_erasures,
                 resume_state,
+                is_disk_current: (restart_marker.as_ref())
+                    .is_some_and(|marker| marker.is_disk_current),
                 ..config.replication.clone()
             },
             nonce,

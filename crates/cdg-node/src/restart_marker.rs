@@ -23,8 +23,10 @@ const STATE_OFFSET: usize = SLOT_HEADER_BYTES + POSITION_BYTES;
 
 pub(crate) struct RestartMarker {
     file: Arc<dyn DiskFile>,
-    /// The resume state of the previous process, if the disk is current.
+    /// The resume state of the previous process.
     pub previous_state: Option<Bytes>,
+    /// Whether the disk includes the position of the previous process.
+    pub is_disk_current: bool,
 }
 
 impl RestartMarker {
@@ -36,13 +38,13 @@ impl RestartMarker {
         let content = read_and_allocate(&*file, byte_count)
             .inspect_err(|error| tracing::warn!(%error, "cannot use the restart marker"))
             .ok()?;
-        let is_current = decode_position(&content).is_some_and(|marked| position.includes(marked));
-        let previous_state = decode_slot(&content[STATE_OFFSET..])
-            .filter(|_| is_current)
-            .map(Bytes::copy_from_slice);
+        let is_disk_current =
+            decode_position(&content).is_some_and(|marked| position.includes(marked));
+        let previous_state = decode_slot(&content[STATE_OFFSET..]).map(Bytes::copy_from_slice);
         Some(Self {
             file,
             previous_state,
+            is_disk_current,
         })
     }
 

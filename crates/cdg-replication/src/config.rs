@@ -56,9 +56,10 @@ pub struct Config {
     pub zones: BTreeMap<NodeId, String>,
     /// The process takes an incarnation number above this; see [`crate::Output::Superseded`].
     pub superseding_incarnation: u64,
-    /// The last [`crate::Output::ResumeState`] of the previous process. Set it only if the disk has every
-    /// record and checkpoint that was reported as persisted to that process.
+    /// The last [`crate::Output::ResumeState`] of the previous process.
     pub resume_state: Option<Bytes>,
+    /// Whether the disk has every record and checkpoint that was reported as persisted to that process.
+    pub is_disk_current: bool,
     /// Equal on all nodes, and fixed for the lifetime of the cluster.
     pub shard_count: u32,
     /// Budget for applied entries kept in memory for lagging replicas. A replica that falls
@@ -87,6 +88,7 @@ impl Config {
             zones: BTreeMap::new(),
             superseding_incarnation: 0,
             resume_state: None,
+            is_disk_current: false,
             shard_count: DEFAULT_SHARD_COUNT,
             max_retained_bytes: 48 << 20,
             max_pending_bytes: 128 << 20,

@@ -44,7 +44,11 @@ pub(crate) fn get_epoch(term: u64) -> u64 {
     term >> EPOCH_SHIFT
 }
 
+pub(crate) fn get_first_term(epoch: u64) -> u64 {
+    epoch << EPOCH_SHIFT
+}
+
 /// The first term of the epoch after that of `term`.
 pub(crate) fn get_next_epoch_term(term: u64) -> u64 {
-    (get_epoch(term) + 1) << EPOCH_SHIFT
+    get_first_term(get_epoch(term) + 1)
 }

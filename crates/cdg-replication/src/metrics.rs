@@ -28,4 +28,6 @@ pub struct Metrics {
     pub forced_quorum_count: u64,
     /// Counter: groups whose divergent history this node has discarded.
     pub discarded_history_count: u64,
+    /// Replicas that were erased because a leader of a later epoch lacked their committed entries.
+    pub discarded_log_count: u64,
 }

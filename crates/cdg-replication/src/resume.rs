@@ -1,12 +1,14 @@
 //! What a process leaves in its restart marker, so that its successor need not recover.
 //!
-//! The driver passes this state to the next process only if the disk has everything that was synced. That
+//! The next process resumes from this state only if the disk has everything that was synced. That
 //! process is then equivalent to a paused one that has lost its unsynced data, provided that:
 //!
 //! - It keeps the floors. A floor is published once the term and vote of its recovery are synced, and is
 //!   raised or withdrawn before any later record is written.
 //! - Its incarnation is the immediate successor: the same number, and the next nonce. Every peer that would
 //!   have refused the paused process for a replacement refuses this one too.
+//!
+//! With an older disk, the next process keeps only the epochs. They show that it has lost a forced recovery.
 
 use std::mem;
 
@@ -22,13 +24,22 @@ pub(crate) struct ResumeTracker {
     is_changed: bool,
 }
 
+fn decode_previous_state(config: &Config) -> Option<ResumeState> {
+    ResumeState::decode(config, config.resume_state.as_ref()?)
+        .inspect_err(|error| tracing::warn!(%error, "cannot decode the restart marker"))
+        .ok()
+}
+
 impl ResumeTracker {
     /// For a process that recovers every group.
     pub fn new(config: &Config, incarnation: Incarnation) -> Self {
+        let group_count = config.shard_count as usize + 1;
         let state = ResumeState {
             synced_incarnation: incarnation,
             last_nonce: incarnation.nonce,
-            floors: vec![None; config.shard_count as usize + 1],
+            floors: vec![None; group_count],
+            epochs: decode_previous_state(config)
+                .map_or_else(|| vec![0; group_count], |previous| previous.epochs),
         };
         Self {
             state,
@@ -39,16 +50,14 @@ impl ResumeTracker {
     /// Continues `config.resume_state`. Returns `None` if the node has been superseded, or if another
     /// process has used the disk, whose own incarnation is `stored`.
     pub fn resume(config: &Config, stored: Incarnation) -> Option<Self> {
-        let previous = ResumeState::decode(config, config.resume_state.as_ref()?)
-            .inspect_err(|error| tracing::warn!(%error, "cannot decode the restart marker"))
-            .ok()?;
+        let previous = decode_previous_state(config).filter(|_| config.is_disk_current)?;
         let is_current = (previous.synced_incarnation..=previous.get_incarnation())
             .contains(&stored)
             && stored.number > config.superseding_incarnation;
         let state = ResumeState {
             synced_incarnation: stored,
             last_nonce: previous.last_nonce.checked_add(1)?,
-            floors: previous.floors,
+            ..previous
         };
         is_current.then_some(Self {
             state,
@@ -76,6 +85,16 @@ impl ResumeTracker {
 
     pub fn set_floor(&mut self, group: GroupId, floor: Option<LogPosition>) {
         self.is_changed |= mem::replace(&mut self.state.floors[group as usize], floor) != floor;
+    }
+
+    pub fn get_epoch(&self, group: GroupId) -> u64 {
+        self.state.epochs[group as usize]
+    }
+
+    pub fn raise_epoch(&mut self, group: GroupId, epoch: u64) {
+        if epoch > self.get_epoch(group) {
+            (self.state.epochs[group as usize], self.is_changed) = (epoch, true);
+        }
     }
 
     /// Returns the encoded state if it has changed since the last call.

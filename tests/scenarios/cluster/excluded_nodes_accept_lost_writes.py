@@ -1,19 +1,23 @@
-"""A store uploads again what nodes that a forced recovery had excluded have acknowledged.
+"""Nodes that a forced recovery has excluded return, while one forced voter is down.
 
 Node 1 and the witness stop. The operator forces recovery on nodes 2 and 3. Then node 2 stops, and
-node 3 gets the disk that it had before, while node 1 and the witness return. They acknowledge a
-message on the earlier timeline, which the cluster discards when node 2 returns.
+node 3 reboots on the disk that it had before, while node 1 and the witness return. They acknowledge
+a message on the earlier timeline. When node 2 returns, they log that they discard it, and the
+store uploads it again.
 
 twin: nobody forces recovery. The three running nodes have the same disks as above, and must
 acknowledge the message and keep it.
-empty: node 3 gets an empty disk.
+empty: node 3 gets an empty disk, so the three acknowledge nothing until node 2 returns. In the
+twin, a forced recovery ends that wait.
+marker: node 3 keeps its restart marker, with the same result.
 """
 
 # /// cases
 # default = { duration_s = 20 }
 # twin = { duration_s = 15 }
-# empty = { duration_s = 20 }
-# "twin empty" = { duration_s = 15 }
+# empty = { duration_s = 30 }
+# "twin empty" = { duration_s = 25 }
+# marker = { duration_s = 30 }
 # ///
 
 import shutil
@@ -22,9 +26,11 @@ import time
 
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
+from support.replicas import RpcError
 
 THREAD = "web/task"
 IS_FORCED = "twin" not in sys.argv and not IS_CONTROL
+MUST_WAIT = "empty" in sys.argv or ("marker" in sys.argv and IS_FORCED)
 
 
 def stop_machines(cluster, *node_ids):
@@ -48,7 +54,9 @@ def compute_results():
         cluster.run_command("cluster", "force-recover", "--accept-data-loss")
         cluster.write_messages(THREAD, ["forced"], "bob")
         expected_texts.add("forced")
-        stop_machines(cluster, 3)
+        cluster.kill_nodes(3)
+        if "marker" not in sys.argv:
+            cluster.remove_restart_marker(3)
     stop_machines(cluster, 2)
     shutil.rmtree(data_directory)
     if "empty" not in sys.argv:
@@ -56,13 +64,28 @@ def compute_results():
     cluster.start_nodes(1, 3, 4)
     with cluster.open_replica(THREAD, "alice") as replica:
         replica.call_method("append_message", role="user", text="later")
+        if MUST_WAIT:
+            try:
+                replica.call_method("sync", timeout_ms=10_000)
+                return "no acknowledgement without node 2", "an acknowledgement"
+            except RpcError as error:
+                assert "unavailable" in str(error), error
+            if IS_FORCED:
+                cluster.start_nodes(2)
+            else:
+                cluster.run_command("cluster", "force-recover", "--accept-data-loss")
         replica.call_method("sync", timeout_ms=60_000)
 
-    cluster.start_nodes(2)
+    if 2 not in cluster.nodes:
+        cluster.start_nodes(2)
     cluster.require_health()
     is_kept = "later" in cluster.read_messages(THREAD)
+    is_reported = is_kept or "discarding a log" in (cluster.directory / "3.log").read_text()
     cluster.read_messages(THREAD, "alice")
-    return (not IS_FORCED, expected_texts), (is_kept, set(cluster.read_messages(THREAD)))
+    return (
+        (MUST_WAIT or not IS_FORCED, True, expected_texts),
+        (is_kept, is_reported, set(cluster.read_messages(THREAD))),
+    )
 
 
 run_comparison(compute_results)

@@ -29,6 +29,16 @@ pub enum Mutation {
     VoterKeepsForcedVoters,
     /// A learner may not lead although the proposed set of two voters needs its vote.
     ProposedVoterCannotLead,
+    /// A voter that a forced proposal excludes needs the quorum of that proposal.
+    ExcludedVoterUsesProposal,
+    /// An empty disk recovers without the report of a possible forced voter.
+    EmptyDiskSkipsReplica,
+    /// A marker does not record the epoch, which equals an old disk after a reboot.
+    MarkerOmitsEpoch,
+    /// A voter recovers although only a learner's log reaches the committed set.
+    RecoveryIgnoresLearner,
+    /// The floor ignores a learner whose log proposes it as the other one of two voters.
+    FloorIgnoresProposedVoter,
 }
 
 #[derive(Clone, Debug)]
@@ -73,6 +83,11 @@ impl Case {
     pub(crate) fn count_nodes(&self) -> usize {
         let nodes = self.sets.iter().fold(0, |mask, set| mask | set.get_all());
         (NodeMask::BITS - nodes.leading_zeros()) as usize
+    }
+
+    /// The nodes that vote in any set.
+    pub(crate) fn get_replicas(&self) -> NodeMask {
+        self.sets.iter().fold(0, |mask, set| mask | set.voters)
     }
 
     pub(crate) fn get_initial_set(&self) -> ReplicaSet {
@@ -136,7 +151,10 @@ pub fn list_cases() -> Vec<Case> {
                 (0b10011, 0b1000),
             ],
         ),
-        with_forced_recovery("force-demoted", &[plain, demoted]),
+        Case {
+            max_reboot_count: 1,
+            ..with_forced_recovery("force-demoted", &[plain, demoted])
+        },
         with_forced_recovery("force-witness", &[one_witness]),
         with_forced_recovery("force-move", &[plain, (0b1111, 0), (0b1101, 0)]),
         Case {

@@ -81,6 +81,8 @@ pub struct Reports {
     pub term: u8,
     pub voter_position: Position,
     pub witness_position: Position,
+    /// Whether the log of a learner reaches the committed set.
+    pub has_complete_learner: bool,
     /// A bit for the `plan_index` of each reported proposal.
     pub proposals: u8,
 }
@@ -100,6 +102,8 @@ pub struct Process {
     pub knows_replacement: bool,
     /// The voters that a forced recovery has chosen, until the next set is committed.
     pub forced_voters: NodeMask,
+    /// It started on an empty disk, and has not recovered since.
+    pub is_empty: bool,
 }
 
 impl Process {
@@ -121,11 +125,15 @@ impl Process {
     }
 
     /// The members whose majorities this process needs as a candidate or leader.
-    pub fn get_quorum_members(&self) -> Members {
+    pub fn get_quorum_members(&self, uses_excluding_proposal: bool) -> Members {
         if self.forced_voters != 0 {
             return Members::new(self.forced_voters, 0);
         }
-        let proposed = self.get_proposed_two_voter_set();
+        let proposed = self.get_proposed_two_voter_set().filter(|set| {
+            contains(set.members.voters, self.node.into())
+                || self.set.members.voters.count_ones() != 2
+                || uses_excluding_proposal
+        });
         proposed.unwrap_or(self.set).members
     }
 }
@@ -135,9 +143,13 @@ pub struct State {
     /// Indexed by node. One more process is a replaced machine that still runs.
     pub processes: ArrayVec<Process, { MAX_NODE_COUNT + 1 }>,
     pub committed: Log,
+    /// The entries of `committed` that a client may have seen. An epoch serves once it has committed a set.
+    pub served_length: u8,
     /// A bit for each term that has had a leader.
     pub elected_terms: u32,
     pub bad_node: Option<u8>,
+    /// Whether that node lost its disk after the forced recovery.
+    pub is_loss_after_force: bool,
     pub election_count: u8,
     pub write_count: u8,
     pub reboot_count: u8,
@@ -161,12 +173,15 @@ impl State {
             },
             knows_replacement: false,
             forced_voters: 0,
+            is_empty: false,
         };
         Self {
             processes: (0..node_count as u8).map(create_process).collect(),
             committed: Log::new(),
+            served_length: 0,
             elected_terms: 1,
             bad_node: None,
+            is_loss_after_force: false,
             election_count: 0,
             write_count: 0,
             reboot_count: 0,

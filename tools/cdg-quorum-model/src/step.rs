@@ -70,11 +70,16 @@ pub enum Step {
     Reboot {
         actor: usize,
     },
-    /// A start on a disk with `length` entries. An old disk also has the initial set.
+    /// A start on a disk with `length` entries. An old disk also has the initial set. After the forced
+    /// recovery, the machine does not reboot, so its marker keeps the epoch.
     RollBack {
         actor: usize,
         length: u8,
         is_replaced: bool,
+    },
+    /// A start on an empty disk after the forced recovery.
+    EmptyDisk {
+        actor: usize,
     },
     Force {
         running: NodeMask,
@@ -89,6 +94,7 @@ impl Step {
                 | Self::Resume { .. }
                 | Self::Reboot { .. }
                 | Self::RollBack { .. }
+                | Self::EmptyDisk { .. }
                 | Self::Force { .. }
         )
     }
@@ -99,6 +105,10 @@ type StepResult = Result<Option<()>, Violation>;
 
 fn has_quorum(mask: NodeMask, members: Members) -> bool {
     has_majority(mask, members.voters) && has_majority(mask, members.get_all())
+}
+
+fn get_quorum_members(case: &Case, process: &Process) -> Members {
+    process.get_quorum_members(case.is_mutated(Mutation::ExcludedVoterUsesProposal))
 }
 
 /// The nodes that have acknowledged `index`.
@@ -172,18 +182,19 @@ pub fn list_steps(case: &Case, state: &State) -> Vec<Step> {
         if state.reboot_count < case.max_reboot_count && actor < case.count_nodes() {
             steps.push(Step::Reboot { actor });
         }
-        if case.has_bad_disk && state.bad_node.is_none() && !state.is_forced {
+        if case.has_bad_disk && state.bad_node.is_none() {
+            steps.extend(state.is_forced.then_some(Step::EmptyDisk { actor }));
             for length in 0..=log_length {
                 steps.push(Step::RollBack {
                     actor,
                     length,
-                    is_replaced: case.has_replaced_machine,
+                    is_replaced: case.has_replaced_machine && !state.is_forced,
                 });
             }
         }
     }
     if case.has_forced_recovery && !state.is_forced && state.processes.len() == case.count_nodes() {
-        let voters = case.sets.iter().fold(0, |mask, set| mask | set.voters);
+        let voters = case.get_replicas();
         let masks = (1..voters).filter(|mask| mask & !voters == 0);
         steps.extend(masks.map(|running| Step::Force { running }));
     }
@@ -254,6 +265,13 @@ impl Transition<'_> {
                 is_replaced,
             } => {
                 self.roll_back_disk(actor, length, is_replaced);
+                Some(())
+            }
+            Step::EmptyDisk { actor } => {
+                self.roll_back_disk(actor, 0, false);
+                let process = &mut self.state.processes[actor];
+                process.term = 0;
+                process.is_empty = !self.case.is_mutated(Mutation::EmptyDiskSkipsReplica);
                 Some(())
             }
             Step::Force { running } => self.force_recovery(running),
@@ -344,7 +362,7 @@ impl Transition<'_> {
 
     fn count_votes(&mut self, actor: usize) -> StepResult {
         let process = &mut self.state.processes[actor];
-        if !matches!(process.role, Role::Candidate { votes } if has_quorum(votes, process.get_quorum_members()))
+        if !matches!(process.role, Role::Candidate { votes } if has_quorum(votes, get_quorum_members(self.case, process)))
         {
             return Ok(Some(()));
         }
@@ -427,7 +445,7 @@ impl Transition<'_> {
         let Role::Leader { matched, .. } = leader.role else {
             return None;
         };
-        let members = leader.get_quorum_members();
+        let members = get_quorum_members(self.case, &leader);
         let is_witness = self
             .case
             .sets
@@ -499,7 +517,7 @@ impl Transition<'_> {
 
     fn commit_entries(&mut self, actor: usize) -> StepResult {
         let process = &mut self.state.processes[actor];
-        let members = process.get_quorum_members();
+        let members = get_quorum_members(self.case, process);
         let Role::Leader {
             matched,
             commit_index,
@@ -516,10 +534,20 @@ impl Transition<'_> {
         };
         *commit_index = index;
         let entries = &process.log[..index.into()];
-        if entries.starts_with(&self.state.committed) {
+        if !self.state.committed.starts_with(entries) {
+            let required_length = match self.state.is_loss_after_force {
+                true => self.state.served_length.into(),
+                false => self.state.committed.len(),
+            };
+            if !entries.starts_with(&self.state.committed[..required_length]) {
+                return Err(Violation::LostEntry);
+            }
             self.state.committed = entries.iter().copied().collect();
-        } else if !self.state.committed.starts_with(entries) {
-            return Err(Violation::LostEntry);
+        }
+        let has_forced_set =
+            (entries.iter()).any(|entry| entry.term >= EPOCH_TERM && entry.set.is_some());
+        if process.term < EPOCH_TERM || has_forced_set {
+            self.state.served_length = self.state.served_length.max(index);
         }
         if let Some(set) = entries.iter().rev().find_map(|entry| entry.set) {
             self.adopt_set(actor, set);
@@ -564,7 +592,7 @@ impl Transition<'_> {
                 commit_index,
                 read: Some((acknowledgements, length)),
                 ..
-            } if has_quorum(acknowledgements, process.get_quorum_members())
+            } if has_quorum(acknowledgements, get_quorum_members(self.case, process))
                 && commit_index < length =>
             {
                 Err(Violation::StaleRead)
@@ -584,10 +612,15 @@ impl Transition<'_> {
         let (members, reports) = (process.set.members, &mut process.reports);
         reports.senders |= 1 << node;
         reports.term = reports.term.max(reporter.term);
-        if contains(members.voters, node) {
+        let is_proposed_partner = (reporter.get_proposed_two_voter_set())
+            .is_some_and(|set| set.members.voters == 1 << node | 1 << process.node)
+            && !self.case.is_mutated(Mutation::FloorIgnoresProposedVoter);
+        if contains(members.voters, node) || is_proposed_partner {
             reports.voter_position = reports.voter_position.max(position);
         } else if contains(members.witnesses, node) {
             reports.witness_position = reports.witness_position.max(position);
+        } else if members.voters.count_ones() == 2 && self.state.is_loss_after_force {
+            reports.has_complete_learner |= position >= process.set.position;
         }
         if let Some(set) = reporter.get_proposed_set() {
             reports.proposals |= 1 << set.plan_index.min(7);
@@ -599,6 +632,7 @@ impl Transition<'_> {
                 .max(process.set.position.term);
             (process.term, process.has_voted) = (term, true);
             (process.floor, process.reports) = (Some(floor), Reports::default());
+            process.is_empty = false;
         }
         Some(())
     }
@@ -629,10 +663,14 @@ impl Transition<'_> {
                 .push(self.state.processes[actor].clone());
         }
         self.state.bad_node = Some(actor as u8);
+        self.state.is_loss_after_force = self.state.is_forced;
         let process = &mut self.state.processes[actor];
         process.log.truncate(length.into());
+        let has_marked_epoch =
+            process.term >= EPOCH_TERM && !self.case.is_mutated(Mutation::MarkerOmitsEpoch);
         *process = Process {
-            term: process.get_last_position().term,
+            term: (process.get_last_position().term).max(EPOCH_TERM * u8::from(has_marked_epoch)),
+            forced_voters: 0,
             has_voted: false,
             set: self.case.get_initial_set(),
             floor: process
@@ -691,6 +729,7 @@ impl Transition<'_> {
             });
             let (_, length) = lengths.max()?;
             self.state.committed.truncate(length);
+            self.state.served_length = length as u8;
         }
         self.state.is_forced = true;
         for node in 0..self.case.count_nodes() {
@@ -738,7 +777,7 @@ impl Transition<'_> {
             };
             let supporters = processes.iter().filter(is_supporter);
             let votes = supporters.fold(0, |mask, voter| mask | 1 << voter.node);
-            is_supporter(&candidate) && has_quorum(votes, candidate.get_quorum_members())
+            is_supporter(&candidate) && has_quorum(votes, get_quorum_members(case, candidate))
         };
         match processes.iter().any(is_electable) {
             true => Ok(()),
@@ -806,6 +845,18 @@ fn compute_floor(case: &Case, process: &Process) -> Option<Position> {
     let mut voter_sets = proposed
         .map(|index| case.sets[index].voters)
         .chain([set.members.voters]);
+    let may_lack_forced_set = contains(set.members.voters, process.node.into())
+        && (process.is_empty || (process.term >= EPOCH_TERM && set.position.term < EPOCH_TERM));
+    let learners = match set.members.voters.count_ones() {
+        2 if may_lack_forced_set => case.get_replicas() & !set.members.voters,
+        _ => 0,
+    };
+    let is_only_learner_complete = reports.has_complete_learner
+        && reports.voter_position.max(process.get_last_position()) < set.position
+        && !case.is_mutated(Mutation::RecoveryIgnoresLearner);
+    if learners & !reports.senders != 0 || is_only_learner_complete {
+        return None;
+    }
     if voter_sets.all(|voters| {
         let other_count = (voters & !(1 << process.node)).count_ones();
         count_reports(voters) >= other_count.min(voters.count_ones() / 2 + 1)
@@ -814,6 +865,7 @@ fn compute_floor(case: &Case, process: &Process) -> Option<Position> {
     }
     let all = set.members.get_all();
     let is_complete = set.members.witnesses != 0
+        && !may_lack_forced_set
         && (set.is_stable || case.is_mutated(Mutation::RecoveryIgnoresStability))
         && (reports.proposals == 0 || case.is_mutated(Mutation::RecoveryIgnoresProposals))
         && count_reports(all) >= all.count_ones().div_ceil(2);
@@ -821,49 +873,4 @@ fn compute_floor(case: &Case, process: &Process) -> Option<Position> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::cases::find_case;
-
-    /// See `journal/bugs/excluded_voter_keeps_a_lost_proposal.md`.
-    #[test]
-    #[should_panic(expected = "NoElectableNode")]
-    fn node_is_electable_while_only_the_excluded_voter_has_a_proposal() {
-        let create_append = |actor, peer, length| Step::Append {
-            actor,
-            peer,
-            length,
-            is_reply_lost: false,
-        };
-        let steps = [
-            // Node 0 demotes node 2.
-            Step::ProposeSet { actor: 0 },
-            create_append(0, 1, 1),
-            create_append(0, 2, 1),
-            Step::Sync { actor: 0 },
-            Step::Commit { actor: 0 },
-            // Node 2 leads, and loses a proposal that only node 1 has received.
-            Step::Force { running: 0b101 },
-            Step::Campaign { actor: 2 },
-            Step::RequestVote { actor: 2, peer: 0 },
-            create_append(2, 0, 2),
-            Step::Sync { actor: 2 },
-            Step::Commit { actor: 2 },
-            Step::ProposeSet { actor: 2 },
-            create_append(2, 1, 3),
-            Step::Resume { actor: 2 },
-            // Node 0 leads, and loses an entry that only node 2 has received.
-            Step::Campaign { actor: 0 },
-            Step::RequestVote { actor: 0, peer: 2 },
-            create_append(0, 2, 3),
-            Step::Resume { actor: 0 },
-        ];
-        let case = find_case("force-demoted").unwrap();
-        let mut state = case.create_initial_state();
-        for step in steps {
-            state = apply_step(&case, &state, step)
-                .unwrap()
-                .expect("the step is enabled");
-        }
-    }
-}
+mod tests;

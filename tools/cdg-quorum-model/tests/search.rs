@@ -46,6 +46,11 @@ fn removed_rules_have_counterexamples() {
     ] {
         let case = Case {
             mutation: Some(mutation),
+            // Electability is checked only while all disks are intact.
+            has_bad_disk: !matches!(
+                mutation,
+                Mutation::VoterKeepsForcedVoters | Mutation::ProposedVoterCannotLead
+            ),
             ..find_case(name).unwrap()
         };
         let outcome = search_randomly(&case, 1, 10_000_000);

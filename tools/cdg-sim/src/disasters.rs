@@ -38,7 +38,7 @@ pub(crate) struct Disasters {
     /// Whether a disk has been old or empty since the cluster was last healthy.
     has_lost_disk: bool,
     /// Whether a forced recovery has excluded a node from a quorum since then. That node does not know its
-    /// exclusion, so it counts as the one bad disk.
+    /// exclusion, so only an empty disk is tolerated beside it, and no old one.
     has_excluded_node: bool,
     forced_quorum_count: u64,
     disk_copies: BTreeMap<NodeId, SimulatedDisk>,
@@ -73,14 +73,12 @@ impl Disasters {
                 cluster.stop_node(node, mode);
             }
         }
-        if !self.has_lost_disk && !self.has_excluded_node && cluster.get_random().random_ratio(1, 3)
-        {
+        if !self.has_lost_disk && cluster.get_random().random_ratio(1, 3) {
             tracing::info!(node = nodes[1], "losing a disk");
             self.has_lost_disk = true;
-            cluster.replace_disk(
-                nodes[1],
-                self.disk_copies.remove(&nodes[1]).unwrap_or_default(),
-            );
+            let copy = self.disk_copies.remove(&nodes[1]);
+            let copy = copy.filter(|_| !self.has_excluded_node);
+            cluster.replace_disk(nodes[1], copy.unwrap_or_default());
         } else if cluster.get_random().random() {
             self.disk_copies
                 .insert(nodes[0], cluster.copy_disk(nodes[0]));

@@ -1,7 +1,7 @@
 //! The part of a restart marker that belongs to this crate. See [`crate::resume`].
 //!
 //! ```text
-//! state = version:u8 synced_incarnation last_nonce count (flag [floor:position])*
+//! state = version:u8 synced_incarnation last_nonce count (flag [floor:position])* [epoch*]
 //! ```
 
 use bytes::Bytes;
@@ -17,8 +17,8 @@ use crate::incarnation::Incarnation;
 use crate::replica_set::LogPosition;
 
 const VERSION: u8 = 1;
-/// A flag and two varints. The fields before the floors take less than twice this.
-const MAX_FLOOR_BYTES: usize = 21;
+/// A flag, a floor and an epoch. The fields before the floors take less than twice this.
+const MAX_GROUP_BYTES: usize = 25;
 
 pub(crate) struct ResumeState {
     /// The oldest incarnation that a current disk can name as its own.
@@ -27,11 +27,13 @@ pub(crate) struct ResumeState {
     pub last_nonce: u64,
     /// Indexed by group; `None` if the group must recover.
     pub floors: Vec<Option<LogPosition>>,
+    /// Indexed by group: the highest epoch that any process has had since the machine started.
+    pub epochs: Vec<u64>,
 }
 
 /// The size limit of [`crate::Output::ResumeState`].
 pub fn get_max_resume_state_bytes(config: &Config) -> usize {
-    (config.shard_count as usize + 3) * MAX_FLOOR_BYTES
+    (config.shard_count as usize + 3) * MAX_GROUP_BYTES
 }
 
 impl ResumeState {
@@ -50,6 +52,9 @@ impl ResumeState {
         for &floor in &self.floors {
             write_option(&mut output, floor, write_position);
         }
+        for &epoch in &self.epochs {
+            write_varints(&mut output, [epoch]);
+        }
         output.into()
     }
 
@@ -61,10 +66,17 @@ impl ResumeState {
             return Err(DecodeError::Invalid("group count"));
         }
         let floors = (0..=config.shard_count).map(|_| read_option(reader, read_position));
+        let floors = floors.collect::<DecodeResult<_>>()?;
+        let has_epochs = !reader.is_empty();
+        let epochs = (0..=config.shard_count).map(|_| match has_epochs {
+            true => reader.read_varint(),
+            false => Ok(0),
+        });
         Ok(Self {
             synced_incarnation,
             last_nonce,
-            floors: floors.collect::<DecodeResult<_>>()?,
+            floors,
+            epochs: epochs.collect::<DecodeResult<_>>()?,
         })
     }
 }

@@ -89,9 +89,16 @@ impl Group {
     }
 
     /// The uncommitted set of two voters, which is in effect as soon as it is in the log.
+    ///
+    /// One of two committed voters ignores a forced set that excludes it. Its partner could otherwise
+    /// require its vote, while it requires that of a learner that cannot campaign.
     fn get_proposed_two_voter_set(&self) -> Option<&ReplicaSet> {
-        self.get_proposed_set()
-            .filter(|set| set.voters.len() == MIN_VOTER_COUNT && set.contains(self.raft.id))
+        let has_two_voters = |set: &ReplicaSet| set.voters.len() == MIN_VOTER_COUNT;
+        self.get_proposed_set().filter(|set| {
+            has_two_voters(set)
+                && set.contains(self.raft.id)
+                && (set.voters.contains(&self.raft.id) || !has_two_voters(&self.replicas))
+        })
     }
 
     /// A forced recovery can fail, so the voters that it has excluded are still followed. Its proposed

@@ -117,6 +117,14 @@ impl Group {
         let is_contradicted_witness = self.is_witness()
             && probe.index == log.committed
             && probe != self.get_position(log.committed);
+        if has_lost_entries && self.is_replica() && log.committed > LogPosition::INITIAL.index {
+            tracing::warn!(
+                group = self.id,
+                commit_index = log.committed,
+                "discarding a log that a forced recovery replaced; clients upload what they still hold"
+            );
+            context.metrics.discarded_log_count += 1;
+        }
         if has_lost_entries || is_contradicted_witness || has_unverified_chunks {
             self.discard_state(context);
             // The leader may hold the only other copy of entries that this replica acknowledged.

@@ -121,6 +121,7 @@ impl Group {
         if stored.is_discarded {
             group.clear_journal(context);
         }
+        group.restore_epoch(context);
         group.update_quorum();
         group.update_role(context);
         group

@@ -9,7 +9,10 @@
 //! - It may have acknowledged entries up to the highest reported position, the *floor*, so it
 //!   supports no candidate, itself included, whose log is behind the floor.
 //!
-//! In a group with witnesses, their reports can replace that of one voter.
+//! In a group with witnesses, their reports can replace that of one voter, and one of two voters needs
+//! no report of the demoted node. That node may have been this replica's partner in a forced recovery. So
+//! the replica first asks every node for its replica set, and skips no report if its disk is empty or lacks
+//! the set of an epoch that it has had.
 //!
 //! A replica that [resumes](crate::resume) has forgotten nothing. It waits for one report, which shows that
 //! a peer accepts its incarnation.
@@ -21,17 +24,20 @@ use raft::INVALID_ID;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 
 use super::Group;
+use super::configuration::MIN_VOTER_COUNT;
 use crate::NodeId;
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::context::Context;
 use crate::format::Roles;
 use crate::format::packet::{Message, Query, Report};
-use crate::history::{History, get_next_epoch_term};
+use crate::history::{History, get_epoch, get_first_term, get_next_epoch_term};
 use crate::replica_set::{LogPosition, ReplicaSet};
 
-/// How long a round waits for a voter whose report the witnesses can replace. Only the reports of all voters
-/// show that a majority of their disks is empty.
-const VOTER_REPORT_TICKS: u64 = 2 * HEARTBEAT_TICKS;
+/// How long a round waits for a report that it can skip, and for the replica sets of the other nodes. Only
+/// the reports of all voters show that a majority of their disks is empty.
+const OPTIONAL_REPORT_TICKS: u64 = 2 * HEARTBEAT_TICKS;
+/// The ID of a query that asks only for the replica set. No round counts its report.
+const SET_QUERY_ID: u64 = u32::MAX as u64;
 
 #[derive(Default)]
 pub(super) struct Recovery {
@@ -44,7 +50,8 @@ pub(super) struct Recovery {
     /// The reports of the running round, each with its sender's history. Those that do not diverge
     /// are all for the current replica set.
     reports: Option<BTreeMap<NodeId, (History, Report)>>,
-    round_start_tick: u64,
+    /// When the running round asked every node for its replica set.
+    broadcast_tick: Option<u64>,
     /// The last floor that only a witness had reported.
     witnessed_floor: Option<LogPosition>,
     /// Changes when the replica loses its state, which invalidates earlier reports.
@@ -138,7 +145,17 @@ impl Group {
         self.recovery.resumed_floor = None;
     }
 
-    /// Updates the floor from which the next process resumes.
+    /// Raises the term of an old disk to the epoch in the restart marker, so that the evidence of a forced
+    /// recovery also survives a reboot. An empty disk keeps term 0, which has the same effect.
+    pub(super) fn restore_epoch(&mut self, context: &mut Context) {
+        let term = get_first_term(context.resume.get_epoch(self.id));
+        if (1..term).contains(&self.raft.term) {
+            self.raft.become_follower(term, INVALID_ID);
+            self.record_changes(context);
+        }
+    }
+
+    /// Updates the floor from which the next process resumes, and the epoch.
     pub(super) fn publish_floor(&self, context: &mut Context) {
         let Recovery {
             floor,
@@ -150,6 +167,7 @@ impl Group {
         context
             .resume
             .set_floor(self.id, synced_floor.or(resumed_floor));
+        (context.resume).raise_epoch(self.id, get_epoch(self.raft.term));
     }
 
     /// Asks every reachable member for the replica set, if none is known. A group without a leader
@@ -252,7 +270,7 @@ impl Group {
 
     pub(super) fn start_recovery(&mut self, context: &mut Context) {
         self.recovery.reports = Some(BTreeMap::new());
-        self.recovery.round_start_tick = context.tick;
+        self.recovery.broadcast_tick = None;
         self.send_queries(context);
         self.try_finish_recovery(context);
     }
@@ -360,8 +378,7 @@ impl Group {
 
     /// The voters of [`Self::list_missing_reports`], and the other members whose report is of use.
     fn list_unreported_nodes(&self, context: &Context) -> BTreeSet<NodeId> {
-        let learners = self
-            .may_need_forced_voters(context)
+        let learners = (self.may_need_forced_voters(context) || self.lacks_learner_report())
             .then_some(&self.replicas.learners);
         let others = learners
             .into_iter()
@@ -380,9 +397,50 @@ impl Group {
         (!self.recovery.forced_command_ids.contains(&command_id)).then_some(command_id)
     }
 
+    /// Whether this is one of two voters, and a node that could have been its forced partner has not reported.
+    fn lacks_learner_report(&self) -> bool {
+        let ReplicaSet {
+            voters, learners, ..
+        } = &*self.replicas;
+        voters.len() == MIN_VOTER_COUNT
+            && voters.contains(&self.raft.id)
+            && learners.iter().any(|&node| !self.recovery.has_report(node))
+    }
+
+    /// Whether the log of a learner reaches the replica set, and that of no voter does. A forced recovery
+    /// has then committed a demotion without the other voter, and the learner may hold the only copy of
+    /// acknowledged entries.
+    fn is_only_learner_complete(&self, voter_position: LogPosition) -> bool {
+        let set = &self.replicas;
+        set.voters.len() == MIN_VOTER_COUNT
+            && voter_position.max(self.get_last_position()) < set.position
+            && (self.list_usable_reports()).any(|(node, report)| {
+                set.learners.contains(&node) && report.position >= set.position
+            })
+    }
+
+    /// Whether the round may end without a replica that could have been this voter's partner in a forced
+    /// recovery. The first call of a round asks every node for its replica set.
+    fn may_skip_replica(&mut self, context: &mut Context) -> bool {
+        let may_lack_forced_set = self.raft.term == 0
+            || get_epoch(self.raft.term) > get_epoch(self.replicas.position.term);
+        if may_lack_forced_set && self.replicas.voters.contains(&self.raft.id) {
+            return false;
+        }
+        let query = self.create_envelope(Message::Query(Query {
+            id: SET_QUERY_ID,
+            replicas: self.replicas.clone(),
+        }));
+        let broadcast_tick = self.recovery.broadcast_tick.get_or_insert_with(|| {
+            context.peers.broadcast(&query);
+            context.tick
+        });
+        context.tick >= *broadcast_tick + OPTIONAL_REPORT_TICKS
+    }
+
     /// Returns the highest reported position, if the reports of voters and witnesses intersect every
     /// quorum without this replica.
-    fn compute_witnessed_floor(&self, context: &Context) -> Option<LogPosition> {
+    fn compute_witnessed_floor(&self) -> Option<LogPosition> {
         let ReplicaSet {
             voters,
             witnesses,
@@ -391,7 +449,6 @@ impl Group {
         } = &*self.replicas;
         // Entries before a stable set, or after a proposed one, may have had other quorums.
         if !is_stable
-            || context.tick < self.recovery.round_start_tick + VOTER_REPORT_TICKS
             || self
                 .list_usable_reports()
                 .any(|(_, report)| !report.proposed_voters.is_empty())
@@ -429,10 +486,11 @@ impl Group {
         }
         let voters = &self.replicas.voters;
         // A proposed voter cannot campaign, so its log must not be the only one at the floor. It
-        // is not needed: its acknowledgements do not count yet.
+        // is not needed: its acknowledgements do not count yet. Neither holds for a forced partner.
+        let is_partner = |node| self.proposed_voter == Some((node, self.replicas.position));
         let voter_reports = self
             .list_usable_reports()
-            .filter(|(node, _)| voters.contains(node));
+            .filter(|(node, _)| voters.contains(node) || is_partner(*node));
         let floor = voter_reports.map(|(_, report)| report.position).max();
         let is_contradicted = self.has_contradicting_report();
         // A history serves only after a replica set has published it, and a committed one would
@@ -486,7 +544,10 @@ impl Group {
             context.metrics.forced_quorum_count += 1;
             self.set_forced_voters(Some(voters));
             self.force_recovery(context, command_id, term, floor);
-        } else if is_complete {
+        } else if is_complete
+            && !self.is_only_learner_complete(floor)
+            && (!self.lacks_learner_report() || self.may_skip_replica(context))
+        {
             // A majority of the voters had each entry of a witness.
             let has_lost_entries =
                 self.recovery.witnessed_floor > Some(floor.max(self.get_last_position()));
@@ -504,7 +565,9 @@ impl Group {
             self.finish_recovery(context, term, floor.max(resumed_floor));
             // The previous process has synced all that this floor depends on.
             self.recovery.floor_sequence = 0;
-        } else if let Some(witnessed_floor) = self.compute_witnessed_floor(context) {
+        } else if let Some(witnessed_floor) = self.compute_witnessed_floor()
+            && self.may_skip_replica(context)
+        {
             self.finish_recovery(context, term, witnessed_floor);
             self.recovery.witnessed_floor = (witnessed_floor > floor).then_some(witnessed_floor);
         } else if let Some(command_id) = force_command.filter(|_| has_voter_majority) {

@@ -152,6 +152,11 @@ fn list_node_counters(metrics: &NodeMetrics, counters: &Counters) -> Vec<Sample>
             replication.leader_change_count,
         ),
         (
+            "discarded_logs_total",
+            "Replicas whose committed entries a forced recovery replaced",
+            replication.discarded_log_count + replication.discarded_history_count,
+        ),
+        (
             "shard_transfers_total",
             "Finished incoming shard transfers",
             replication.transfer_count,

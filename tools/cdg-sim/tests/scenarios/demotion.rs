@@ -24,14 +24,11 @@ fn demote_voter() -> (Cluster, [NodeId; 3]) {
 
 #[test]
 fn either_remaining_voter_recovers_from_the_other_with_any_disk() {
-    for (index, is_disk_empty) in [(0, false), (0, true), (1, false), (1, true)] {
+    for (index, kind) in (0..6).map(|case| (case % 2, DiskKind::ALL[case / 2])) {
         let (mut cluster, nodes) = demote_voter();
+        let old_disk = cluster.copy_disk(nodes[index]);
         assert!(write_key(&mut cluster, nodes[0], KEY));
-        cluster.stop_node(nodes[index], StopMode::PowerLoss);
-        if is_disk_empty {
-            cluster.replace_disk(nodes[index], SimulatedDisk::default());
-        }
-        cluster.start_node(nodes[index]);
+        restart_after_power_loss(&mut cluster, nodes[index], kind, old_disk);
         let start_time = cluster.get_time();
         write_to_leader(&mut cluster, &nodes, "later");
         assert!(cluster.get_time() - start_time < 3 * SECOND);
@@ -290,7 +287,7 @@ fn forced_recovery_passes_a_replica_set_that_no_remaining_log_holds() {
 #[test]
 fn voter_that_cannot_recover_across_a_cut_link_is_demoted() {
     for (blocked_rank, restarted_rank) in [(2, 0), (2, 1), (1, 0), (0, 1)] {
-        for is_disk_empty in [false, true] {
+        for kind in DiskKind::ALL {
             let (mut cluster, nodes) = start_group();
             let (blocked, restarted) = (nodes[blocked_rank], nodes[restarted_rank]);
             cluster.set_links(blocked, &[restarted], LinkState::Cut);
@@ -304,12 +301,9 @@ fn voter_that_cannot_recover_across_a_cut_link_is_demoted() {
                     .iter()
                     .all(|node| node.id == restarted || node.unreachable_peers.is_empty())
             );
+            let old_disk = cluster.copy_disk(restarted);
             write_to_leader(&mut cluster, &nodes, KEY);
-            cluster.stop_node(restarted, StopMode::PowerLoss);
-            if is_disk_empty {
-                cluster.replace_disk(restarted, SimulatedDisk::default());
-            }
-            cluster.start_node(restarted);
+            restart_after_power_loss(&mut cluster, restarted, kind, old_disk);
             write_to_leader(&mut cluster, &nodes, "later");
             assert_recovers_with_keys(&mut cluster, &[KEY, "later"]);
         }

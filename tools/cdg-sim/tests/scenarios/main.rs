@@ -3,6 +3,7 @@
 mod degradation;
 mod demotion;
 mod disk_space;
+mod excluded_nodes;
 mod failover;
 mod identity;
 mod membership;

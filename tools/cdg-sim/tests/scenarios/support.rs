@@ -97,6 +97,42 @@ pub fn restart_with_disk(cluster: &mut Cluster, node: NodeId, disk: SimulatedDis
     cluster.start_node(node);
 }
 
+/// The disk on which a voter starts after a power loss.
+#[derive(Clone, Copy, PartialEq)]
+pub enum DiskKind {
+    Intact,
+    Old,
+    Empty,
+}
+
+impl DiskKind {
+    pub const ALL: [Self; 3] = [Self::Intact, Self::Old, Self::Empty];
+}
+
+/// Restarts `node` beside an unreachable replica. An empty disk must wait for a forced recovery,
+/// which this starts.
+#[track_caller]
+pub fn restart_after_power_loss(
+    cluster: &mut Cluster,
+    node: NodeId,
+    kind: DiskKind,
+    old_disk: SimulatedDisk,
+) {
+    cluster.stop_node(node, StopMode::PowerLoss);
+    match kind {
+        DiskKind::Intact => cluster.start_node(node),
+        DiskKind::Old => restart_with_disk(cluster, node, old_disk),
+        DiskKind::Empty => {
+            restart_with_disk(cluster, node, SimulatedDisk::default());
+            cluster.run_for(TIMEOUT);
+            for leader in list_leaders(cluster) {
+                assert!(!write_key(cluster, leader, "unsafe"));
+            }
+            cluster.force_recovery(node);
+        }
+    }
+}
+
 pub fn send_write(cluster: &mut Cluster, node: NodeId, key: &str) -> u64 {
     let mut batch = WriteBatch::default();
     batch.put(key.to_owned(), format!("{:>100?}", cluster.get_time()));

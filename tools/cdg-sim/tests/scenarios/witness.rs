@@ -32,23 +32,22 @@ fn create_witness_change(node: NodeId) -> MembershipChange {
 #[test]
 fn voter_reboots_beside_a_dead_voter_with_any_disk() {
     for node_count in [4, 5] {
-        for (dead_rank, offset, is_disk_empty) in
-            (0..12).map(|case| (case % 3, 1 + case / 3 % 2, case >= 6))
+        for (dead_rank, offset, kind) in
+            (0..18).map(|case| (case % 3, 1 + case / 3 % 2, DiskKind::ALL[case / 6]))
         {
             let (mut cluster, voters, _) = start_witnessed_group(node_count, 0);
             let (dead, rebooted) = (voters[dead_rank], voters[(dead_rank + offset) % 3]);
+            let old_disk = cluster.copy_disk(rebooted);
             assert!(write_key(&mut cluster, voters[0], KEY));
             cluster.run_for(SECOND / 10);
             cluster.stop_node(dead, StopMode::PowerLoss);
-            reboot_node(&mut cluster, rebooted);
-            if is_disk_empty {
-                restart_with_disk(&mut cluster, rebooted, SimulatedDisk::default());
-            }
+            restart_after_power_loss(&mut cluster, rebooted, kind, old_disk);
             let start_time = cluster.get_time();
             write_to_leader(&mut cluster, &voters, "later");
             assert!(cluster.get_time() - start_time < 3 * SECOND);
             assert_recovers_with_keys(&mut cluster, &[KEY, "later"]);
-            assert_eq!(get_status(&mut cluster, dead).timeline, Some(0));
+            let timeline = get_status(&mut cluster, dead).timeline;
+            assert_eq!(timeline == Some(0), kind != DiskKind::Empty);
         }
     }
 }
@@ -298,31 +297,4 @@ fn slow_voter_does_not_delay_commits() {
         assert!(write_key(&mut cluster, leader, &format!("key{index}")));
     }
     assert!(cluster.get_time() - start_time < SECOND / 2);
-}
-
-/// The expected failure of `excluded_nodes_accept_lost_writes`. Only one disk is lost.
-#[test]
-#[should_panic(expected = "key later is lost")]
-fn nodes_that_a_forced_recovery_excluded_acknowledge_no_lost_write() {
-    let (mut cluster, [excluded, intact, emptied], witnesses) = start_witnessed_group(4, 0);
-    for node in [excluded, witnesses[0]] {
-        cluster.stop_node(node, StopMode::PowerLoss);
-    }
-    cluster.run_for(3 * SECOND);
-    cluster.force_recovery(intact);
-    write_to_leader(&mut cluster, &[intact, emptied], KEY);
-    cluster.run_for(3 * SECOND);
-
-    cluster.stop_node(intact, StopMode::Reboot);
-    restart_with_disk(&mut cluster, emptied, SimulatedDisk::default());
-    cluster.start_node(excluded);
-    cluster.start_node(witnesses[0]);
-    cluster.run_for(15 * SECOND);
-    let mut acknowledged_keys = vec![KEY];
-    if let Some(&leader) = list_leaders(&mut cluster).first()
-        && write_key(&mut cluster, leader, "later")
-    {
-        acknowledged_keys.push("later");
-    }
-    assert_recovers_with_keys(&mut cluster, &acknowledged_keys);
 }
