@@ -12,7 +12,7 @@ use std::ops::Range;
 use cdg_wire::{Delegation, ServerFrame, Stream};
 
 use super::Distributor;
-use super::download_state::HOST_INDEX;
+use super::download_state::{Download, HOST_INDEX};
 use crate::context::Context;
 use crate::shard_host::{Thread, ThreadTable};
 use crate::shards::ShardRoute;
@@ -60,6 +60,19 @@ fn list_sources<'a>(
 /// Returns the indexes that get sessions, of `source_count` sources including the host.
 fn list_assignable_indexes(source_count: usize) -> Range<usize> {
     usize::from(source_count > MIN_SOURCES_WITHOUT_HOST)..source_count
+}
+
+/// Returns whether `download` lacks more of `stream` than a few live edits. Replicas edit as soon as they
+/// have the files, so nearly every session lacks some entries for the rest of a storm.
+fn is_lagging(context: &Context, thread: &Thread, download: &Download, stream: Stream) -> bool {
+    let offsets = download.get_missing_offsets(thread, stream);
+    let share =
+        offsets.end.saturating_sub(offsets.start) as f64 / thread.index.committed.offset as f64;
+    let estimated_bytes = share * thread.index.end_position as f64;
+    match stream {
+        Stream::Entries => estimated_bytes >= context.config.min_bulk_bytes as f64,
+        _ => !offsets.is_empty(),
+    }
 }
 
 impl Distributor {
@@ -138,7 +151,7 @@ impl Distributor {
             for stream in [Stream::Entries, Stream::Transcripts] {
                 let mut groups = self.group_downloads_by_source(context, threads, thread, stream);
                 if stream == Stream::Entries {
-                    let cached_count = self.count_cached_downloads(threads, thread);
+                    let cached_count = self.count_cached_downloads(context, threads, thread);
                     let lagging_count = groups.iter().map(Vec::len).sum::<usize>()
                         + CACHED_CLIENT_WEIGHT * cached_count;
                     self.update_transcript_hold(context, threads, thread, lagging_count);
@@ -188,7 +201,12 @@ impl Distributor {
     }
 
     /// Counts the thread's clients that lack files and get them through a cache.
-    fn count_cached_downloads(&self, threads: &ThreadTable, id: ThreadId) -> usize {
+    fn count_cached_downloads(
+        &self,
+        context: &Context,
+        threads: &ThreadTable,
+        id: ThreadId,
+    ) -> usize {
         let Some(thread) = threads.get(id) else {
             return 0;
         };
@@ -197,15 +215,12 @@ impl Distributor {
             .iter()
             .filter_map(|connection| self.downloads.get(connection)))
         .filter(|download| {
-            download.source.has_cache
-                && !download
-                    .get_missing_offsets(thread, Stream::Entries)
-                    .is_empty()
+            download.source.has_cache && is_lagging(context, thread, download, Stream::Entries)
         })
         .count()
     }
 
-    /// Lists, for each source index, the thread's sessions that lack some of `stream`.
+    /// Lists, for each source index, the thread's sessions that lag in `stream`.
     fn group_downloads_by_source(
         &self,
         context: &Context,
@@ -222,7 +237,7 @@ impl Distributor {
         let mut groups = vec![Vec::new(); source_count];
         for &connection in &thread.sessions {
             if let Some(download) = self.downloads.get(&connection)
-                && !download.get_missing_offsets(thread, stream).is_empty()
+                && is_lagging(context, thread, download, stream)
                 && let Some(group) = download
                     .source
                     .index

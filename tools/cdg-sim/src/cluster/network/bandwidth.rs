@@ -72,6 +72,8 @@ struct FlowState {
 
 pub(super) struct Bandwidth {
     bytes_per_second: u64,
+    /// The nodes whose outgoing link has another rate.
+    pub egress_rates: BTreeMap<NodeId, u64>,
     one_way_delay: Duration,
     flows: BTreeMap<Flow, FlowState>,
     /// The time at which each queue is empty.
@@ -85,6 +87,7 @@ impl Bandwidth {
     pub fn new(bytes_per_second: u64, one_way_delay: Duration) -> Self {
         Self {
             bytes_per_second,
+            egress_rates: BTreeMap::new(),
             one_way_delay,
             flows: BTreeMap::new(),
             idle_times: BTreeMap::new(),
@@ -143,9 +146,14 @@ impl Bandwidth {
             .entry(reverse_queue)
             .or_default()
             .saturating_sub(now);
+        let rate = match queue {
+            Queue::Egress(node) => self.egress_rates.get(&node),
+            Queue::Ingress(_) => None,
+        };
+        let bytes_per_second = *rate.unwrap_or(&self.bytes_per_second);
         let idle_time = self.idle_times.entry(queue).or_default();
         *idle_time = now.max(*idle_time)
-            + Duration::from_nanos(byte_count as u64 * 1_000_000_000 / self.bytes_per_second);
+            + Duration::from_nanos(byte_count as u64 * 1_000_000_000 / bytes_per_second);
         let arrival_time = *idle_time + self.one_way_delay;
         state.in_flight.push_back((
             byte_count,

@@ -48,6 +48,9 @@ struct Storm {
     transcript_bytes: usize,
     /// The time that a replica takes to encode its backlog, once the host has answered its offer.
     encoding_ms: u64,
+    /// The size of the edit that each replica saves once it has all files. A real one has a parent in
+    /// every backlog. Unless it is 0, the replica also reads a message then.
+    ready_edit_bytes: usize,
     link_bytes_per_second: u64,
     /// Whether the storm ends with its last acknowledgement, before its downloads.
     ends_with_uploads: bool,
@@ -79,6 +82,7 @@ struct Replica {
     store: MemoryStore,
     connections: BTreeMap<SocketId, ConnectionId>,
     has_input: bool,
+    has_edited: bool,
     /// How long the backlog takes to encode. It is 0 once that has started.
     encoding_ms: u64,
     /// The client sends and receives nothing before this time.
@@ -101,9 +105,17 @@ impl Replica {
             store,
             connections: BTreeMap::new(),
             has_input: true,
+            has_edited: false,
             encoding_ms,
             busy_until_ms: 0,
         }
+    }
+
+    fn save_message(&mut self, actor: u64, sequence: u32, text: &str) {
+        let message = create_message(actor, sequence, text);
+        self.store.save_chunk(Chunk::encode(&[message])).unwrap();
+        self.client.handle_saved();
+        self.has_input = true;
     }
 
     fn handle_event(&mut self, now_ms: u64, socket: SocketId, event: SocketEvent) {
@@ -145,7 +157,7 @@ impl Replica {
                 ClientOutput::Close { socket } => {
                     cluster.send_to_node(self.connections[&socket], SocketEvent::Closed)
                 }
-                ClientOutput::SyncFinished { .. } => unreachable!("the replicas sync live"),
+                ClientOutput::SyncFinished { result, .. } => drop(result.unwrap()),
             }
         }
         opened
@@ -289,10 +301,7 @@ fn run_storm_in_threads(
         }
         let live = &mut replicas[0];
         if now_ms >= live_save_times.len() as u64 * LIVE_INTERVAL_MS {
-            let edit = create_message(0, live_save_times.len() as u32, "edit");
-            live.store.save_chunk(Chunk::encode(&[edit])).unwrap();
-            live.client.handle_saved();
-            live.has_input = true;
+            live.save_message(0, live_save_times.len() as u32, "edit");
             live_save_times.push(now_ms);
         }
         for (index, replica) in replicas.iter_mut().enumerate() {
@@ -314,8 +323,19 @@ fn run_storm_in_threads(
             .live_ms
             .max(oldest_ms.map_or(0, |saved_ms| now_ms - saved_ms));
         let mut is_uploading = false;
-        for (replica, thread) in replicas.iter().zip(threads) {
-            if replica.store.get_unacknowledged_count() > 0 {
+        for ((replica, thread), actor) in replicas.iter_mut().zip(threads).zip(1..) {
+            if storm.ready_edit_bytes > 0
+                && replica.store.get_delta_count() >= delta_count
+                && !std::mem::replace(&mut replica.has_edited, true)
+            {
+                let length = storm.ready_edit_bytes / 3 * 4;
+                let text = Alphanumeric.sample_string(&mut StdRng::seed_from_u64(actor), length);
+                replica.save_message(actor, storm.keystroke_count + 1, &text);
+                let other_actor = ActorId(1 + (actor * 7) % 16 * storm.replica_count / 16);
+                let (timeout, message) = (Duration::from_secs(60), DeltaId::new(other_actor, 0));
+                (replica.client).fetch_transcripts(now_ms, timeout.into(), vec![message]);
+            }
+            if !replica.has_edited && replica.store.get_unacknowledged_count() > 0 {
                 is_uploading = true;
                 (outcome.thread_acknowledged_ms).insert(thread.clone(), elapsed_ms);
             }
@@ -361,6 +381,7 @@ fn uploads_go_first_and_live_edits_pass_a_storm() {
         keystroke_count: 50_000,
         transcript_bytes: 570_000,
         encoding_ms: 0,
+        ready_edit_bytes: 0,
         link_bytes_per_second: 400_000_000,
         ends_with_uploads: true,
     };
@@ -386,6 +407,7 @@ fn live_edits_of_another_shard_do_not_wait_for_the_backlog() {
         keystroke_count: 50_000,
         transcript_bytes: 570_000,
         encoding_ms: 0,
+        ready_edit_bytes: 0,
         link_bytes_per_second: 250_000_000,
         ends_with_uploads: true,
     };
@@ -413,6 +435,7 @@ fn followers_validate_the_uploads_of_a_busy_host() {
         keystroke_count: 10_000,
         transcript_bytes: 300_000,
         encoding_ms: 0,
+        ready_edit_bytes: 0,
         link_bytes_per_second: 400_000_000,
         ends_with_uploads: true,
     };
@@ -436,6 +459,7 @@ fn failed_follower_delays_no_commit() {
         keystroke_count: 10_000,
         transcript_bytes: 600_000,
         encoding_ms: 0,
+        ready_edit_bytes: 0,
         link_bytes_per_second: 100_000_000,
         ends_with_uploads: true,
     };
@@ -478,6 +502,7 @@ fn backlogs_smaller_than_a_piece_wait_and_are_not_refused() {
         keystroke_count: 15_000,
         transcript_bytes: 170_000,
         encoding_ms: 0,
+        ready_edit_bytes: 0,
         link_bytes_per_second: 400_000_000,
         ends_with_uploads: true,
     };
@@ -501,6 +526,7 @@ fn small_storms_do_not_wait_for_a_large_one() {
         keystroke_count: 15_000,
         transcript_bytes: 400_000,
         encoding_ms: 0,
+        ready_edit_bytes: 0,
         link_bytes_per_second: 200_000_000,
         ends_with_uploads: true,
     };
@@ -523,6 +549,7 @@ fn downloads_keep_the_links_of_all_nodes_busy() {
         keystroke_count: 50_000,
         transcript_bytes: 250_000,
         encoding_ms: 0,
+        ready_edit_bytes: 0,
         link_bytes_per_second: 30_000_000,
         ends_with_uploads: false,
     };
@@ -535,6 +562,33 @@ fn downloads_keep_the_links_of_all_nodes_busy() {
 }
 
 #[test]
+fn edits_of_ready_replicas_do_not_keep_the_others_on_a_slow_node() {
+    let storm = Storm {
+        replica_count: 96,
+        keystroke_count: 40_000,
+        transcript_bytes: 40_000,
+        encoding_ms: 0,
+        ready_edit_bytes: 2000,
+        link_bytes_per_second: 60_000_000,
+        ends_with_uploads: false,
+    };
+    let slow_down_host = |cluster: &mut Cluster, elapsed_ms| {
+        if elapsed_ms == 1000 {
+            let shard_count = cluster.get_options().shard_count;
+            let shard = get_thread_shard(&STORM_THREAD.parse().unwrap(), shard_count);
+            let host = cluster.get_node(1).unwrap().get_leader(shard).unwrap();
+            let bandwidth = cluster.environment.network.bandwidth.as_mut().unwrap();
+            (bandwidth.egress_rates).insert(host, storm.link_bytes_per_second / 3);
+        }
+    };
+    let outcome = run_cached_storm(storm, 0, 0, |_| {}, slow_down_host);
+    let files_bytes = outcome.uploaded_bytes - storm.replica_count * storm.transcript_bytes as u64;
+    let total_rate = storm.link_bytes_per_second * 7 / 3;
+    let link_ms = (storm.replica_count - 1) * files_bytes * 1000 / total_rate;
+    assert!(outcome.ready_ms < link_ms * 3 / 2, "{link_ms}; {outcome:?}");
+}
+
+#[test]
 #[ignore = "prints the figures of large storms, and needs several gigabytes"]
 fn measure_large_storms() {
     let mixed = Storm {
@@ -542,6 +596,7 @@ fn measure_large_storms() {
         keystroke_count: 50_000,
         transcript_bytes: 570_000,
         encoding_ms: 100,
+        ready_edit_bytes: 0,
         link_bytes_per_second: 700_000_000,
         ends_with_uploads: true,
     };

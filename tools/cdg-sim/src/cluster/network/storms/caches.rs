@@ -12,6 +12,7 @@ const STORM: Storm = Storm {
     keystroke_count: 20_000,
     transcript_bytes: 300_000,
     encoding_ms: 0,
+    ready_edit_bytes: 0,
     link_bytes_per_second: 50_000_000,
     ends_with_uploads: false,
 };
@@ -181,6 +182,7 @@ fn measure_cached_storms() {
         keystroke_count: 200_000,
         transcript_bytes: 2_300_000,
         encoding_ms: 100,
+        ready_edit_bytes: 0,
         link_bytes_per_second: 700_000_000,
         ends_with_uploads: false,
     };

@@ -7,6 +7,7 @@ const STORM: Storm = Storm {
     keystroke_count: 10_000,
     transcript_bytes: 300_000,
     encoding_ms: 0,
+    ready_edit_bytes: 0,
     link_bytes_per_second: 400_000_000,
     ends_with_uploads: false,
 };
