@@ -29,6 +29,10 @@ pub enum AuditAction {
     Write,
     Redact,
     Delete,
+    /// A retention policy has deleted the thread. The user has set that policy.
+    Expire,
+    /// A change of a project's retention policy. Every shard has the event.
+    Retention,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,14 +41,20 @@ pub struct AuditEvent {
     pub time_ms: u64,
     pub user: Arc<str>,
     pub action: AuditAction,
-    /// `None` for a backup, which reads every thread.
+    /// `None` for a backup, which reads every thread. The project for [`AuditAction::Retention`].
     pub thread: Option<String>,
+    /// The new retention period. It is the last field, and is not stored if it is `None`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub period_ms: Option<u64>,
 }
 
 impl AuditAction {
     /// Returns whether each occurrence has an event of its own.
     pub fn is_erasure(self) -> bool {
-        matches!(self, Self::Redact | Self::Delete)
+        matches!(
+            self,
+            Self::Redact | Self::Delete | Self::Expire | Self::Retention
+        )
     }
 }
 
@@ -69,7 +79,8 @@ impl AuditEvent {
 
     /// Returns `None` for a value that is damaged or of a later format.
     pub fn decode(value: &[u8]) -> Option<Self> {
-        postcard::from_bytes(value.strip_prefix(&[FORMAT_VERSION])?).ok()
+        // The added byte is `None`, for an event without a period.
+        postcard::from_bytes(&[value.strip_prefix(&[FORMAT_VERSION])?, &[0]].concat()).ok()
     }
 }
 

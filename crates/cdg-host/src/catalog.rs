@@ -113,18 +113,23 @@ pub fn write_deletion(batch: &mut WriteBatch, thread: &ThreadName) {
     batch.purge = true;
 }
 
+/// Lists the projects that `identity` may read, in ascending order. Returns `None` for all.
+pub fn list_readable_projects(identity: &Identity) -> Option<impl Iterator<Item = &String>> {
+    (!identity.has_role(ALL_PROJECTS, AccessRole::Read))
+        .then(|| identity.roles.keys().filter(|name| !name.contains('/')))
+}
+
 /// Returns the key ranges of the threads that `identity` may read, in ascending order.
 fn list_readable_ranges(identity: &Identity) -> Vec<(Vec<u8>, Vec<u8>)> {
-    if identity.has_role(ALL_PROJECTS, AccessRole::Read) {
+    let Some(projects) = list_readable_projects(identity) else {
         return vec![build_prefix_range("")];
-    }
+    };
     if let Some((thread, _)) = identity.get_delegation() {
         return vec![(
             build_catalog_key(thread.as_str()),
             build_successor_key(thread.as_str()),
         )];
     }
-    let projects = identity.roles.keys().filter(|name| !name.contains('/'));
     let mut ranges = Vec::from_iter(projects.flat_map(|project| {
         // A thread without a `/` is its own project.
         let exact_range = (build_catalog_key(project), build_successor_key(project));

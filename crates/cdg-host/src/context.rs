@@ -92,6 +92,7 @@ impl Context {
                 user,
                 action,
                 thread: Some(thread.to_string()),
+                period_ms: None,
             };
             event.add_to_batch(batch);
         }

@@ -3,6 +3,7 @@
 //! ```text
 //! '0'                               the change feed: see the module `feed`
 //! 'd' thread                        the first actors of a deleted thread
+//! 'e' thread, "uk" project          see the module `retention`
 //! 'f' project (1 thread)? 0 hash    fingerprint of a secret
 //! 'n' thread                        catalog record
 //! 't' thread 0 kind number          see ThreadKey; numbers are big-endian
@@ -87,6 +88,10 @@ pub fn build_catalog_key(name: &str) -> Vec<u8> {
     [b"n", name.as_bytes()].concat()
 }
 
+pub fn build_idle_key(name: &str) -> Vec<u8> {
+    [b"e", name.as_bytes()].concat()
+}
+
 pub fn build_deleted_actors_key(thread: &ThreadName) -> Vec<u8> {
     [b"d", thread.as_str().as_bytes()].concat()
 }
@@ -111,6 +116,7 @@ pub fn write_thread_erasure(batch: &mut WriteBatch, thread: &ThreadName) {
             [0, 1].map(|byte| [prefix, thread.as_str().as_bytes(), &[byte]].concat());
         batch.delete_range(start, end);
     }
+    batch.delete(build_idle_key(thread.as_str()));
 }
 
 pub fn build_piece_key(thread: &ThreadName, number: u64, end_byte: u32) -> Vec<u8> {

@@ -4,11 +4,13 @@
 //!                                  +-> ShardHost     sessions, uploads and rewrites of threads
 //! driver <-> Host (the router) <---+-> Distributor   downloads and broadcasts
 //!                                  +-> BlobService   blob requests and erasures
+//!                                  +-> Sweeper       retention
 //! ```
 //!
 //! No component calls another. Each takes inputs through its methods and reports typed events, which
 //! the router passes on. They share a `Context`: the clock, the connections, the output queue, the
-//! replication of shards and admission control. The distributor also reads the shard host's threads.
+//! replication of shards and admission control. The distributor also reads the shard host's threads,
+//! and the sweeper loads and deletes them.
 //! The blob service reaches a shard that its host does not lead by forwarding, so several hosts can
 //! divide the shards of one node.
 //!
@@ -31,6 +33,7 @@ mod fair_queue;
 pub mod feed;
 mod fingerprints;
 mod index;
+pub mod inventory;
 mod items;
 mod jobs;
 mod joining;
@@ -45,6 +48,7 @@ mod pieces;
 mod redaction;
 mod redaction_records;
 mod restorations;
+mod retention;
 mod revision;
 mod rewrite;
 mod router;

@@ -43,6 +43,11 @@ pub(crate) enum Completion {
     },
     /// Answer request `id`, for the shard's oldest pending deletion of a thread.
     Deletion { connection: ConnectionId, id: u64 },
+    /// End a write of the sweeper: the change of a policy by `request`, or the shard's oldest pending deletion.
+    Retention {
+        request: Option<(ConnectionId, u64)>,
+        is_deletion: bool,
+    },
     /// End a task of a blob request.
     Blobs(u64),
 }

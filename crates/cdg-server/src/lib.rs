@@ -33,6 +33,7 @@ mod head_views;
 mod http;
 mod inbox;
 mod index;
+pub mod inventory;
 mod node_thread;
 mod peer;
 pub mod provision;

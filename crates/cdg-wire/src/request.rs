@@ -38,6 +38,11 @@ pub enum Request {
         /// cannot undo a later change.
         expected_revision: Option<u64>,
     },
+    /// An opaque request about the usage or the retention of `shard`. Its response is [`Response::Admin`].
+    Inventory {
+        shard: ShardId,
+        payload: Bytes,
+    },
     /// The operations are independent, and may run in any order.
     Blobs {
         project: Arc<str>,
@@ -146,6 +151,11 @@ impl Request {
                 write_varint(output, (*byte_count).into());
                 output.extend_from_slice(hash);
             }
+            Self::Inventory { shard, payload } => {
+                output.push(20);
+                write_varint(output, (*shard).into());
+                write_bytes(output, payload);
+            }
             Self::Admin(payload) => {
                 output.push(6);
                 write_bytes(output, payload);
@@ -168,6 +178,10 @@ impl Request {
                 thread: read_thread_name(reader)?,
             },
             6 => Self::Admin(source.slice_ref(reader.read_bytes()?)),
+            20 => Self::Inventory {
+                shard: reader.read_u32()?,
+                payload: source.slice_ref(reader.read_bytes()?),
+            },
             tag @ 7..=10 => Self::SetFingerprint {
                 shard: reader.read_u32()?,
                 project: read_name_prefix(reader)?,

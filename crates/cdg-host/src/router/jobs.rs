@@ -57,6 +57,7 @@ impl Host {
             }
             JobOutput::Blob(output) => self.blobs.handle_job_output(context, output),
             JobOutput::Validation(output) => self.finish_validation_job(output),
+            JobOutput::Retention(output) => self.sweeper.handle_job_output(context, output),
             JobOutput::Request(output) => self.finish_request_job(output),
         }
         self.dispatch_events();

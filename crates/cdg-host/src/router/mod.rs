@@ -1,6 +1,7 @@
 //! The router: passes the driver's inputs to the components, and their events to each other.
 
 mod frames;
+mod inventory;
 mod jobs;
 mod replication;
 mod requests;
@@ -25,6 +26,7 @@ use crate::disk_headroom::DiskHeadroom;
 use crate::distributor::{Distributor, DownloadJobOutput};
 use crate::jobs::JobQueues;
 use crate::outbox::HostOutput;
+use crate::retention::{RetentionJobOutput, Sweeper};
 use crate::shard_host::{ShardEvent, ShardHost, ShardJobOutput};
 
 enum JobOutput {
@@ -32,6 +34,7 @@ enum JobOutput {
     Download(DownloadJobOutput),
     Blob(BlobJobOutput),
     Request(RequestJobOutput),
+    Retention(RetentionJobOutput),
     Validation(ValidationJobOutput),
 }
 
@@ -42,6 +45,7 @@ pub struct Host {
     shard_host: ShardHost,
     distributor: Distributor,
     blobs: BlobService,
+    sweeper: Sweeper,
     jobs: JobQueues<JobOutput>,
     waiting_validations: WaitingValidations,
 }
@@ -52,6 +56,7 @@ impl Host {
             shard_host: ShardHost::default(),
             distributor: Distributor::new(&config),
             blobs: BlobService::new(config.shard_count),
+            sweeper: Sweeper::default(),
             jobs: JobQueues::default(),
             waiting_validations: WaitingValidations::new(),
             context: Context::new(config),
@@ -167,6 +172,8 @@ impl Host {
         (context.admission).handle_tick(now_ms, self.jobs.has_waiting_decodes());
         self.shard_host.handle_tick(context);
         self.blobs.handle_tick(context);
+        self.sweeper
+            .handle_tick(context, &mut self.shard_host, &self.blobs);
         context
             .shards
             .retry_read_requests(&mut context.outbox, now_ms);
@@ -244,6 +251,8 @@ impl Host {
                 self.route_blob_event(event);
             } else if let Some(job) = self.distributor.poll_job() {
                 self.jobs.push_job(job.map_output(JobOutput::Download));
+            } else if let Some(job) = self.sweeper.poll_job() {
+                self.jobs.push_job(job.map_output(JobOutput::Retention));
             } else if self.context.closed_connections.is_empty() {
                 return;
             }

@@ -6,6 +6,7 @@ use cdg_wire::{Response, ShardId};
 
 use super::Host;
 use crate::ConnectionId;
+use crate::inventory::encode_answer;
 use crate::shards::{ClientRead, Completion, ConfirmedRead, ShardRoute};
 use crate::store::WriteBatch;
 
@@ -35,6 +36,7 @@ impl Host {
             context.shards[shard].is_leader = true;
             self.shard_host.resume_background_work(shard, Vec::new());
             self.blobs.handle_leadership_gained(shard);
+            self.sweeper.handle_leadership_gained(context, shard);
             self.dispatch_events();
         }
     }
@@ -54,12 +56,17 @@ impl Host {
         for write in writes {
             context.admission.pending_bytes -= write.byte_count;
             if let Completion::Fingerprint { connection, id, .. }
-            | Completion::Deletion { connection, id } = write.completion
+            | Completion::Deletion { connection, id }
+            | Completion::Retention {
+                request: Some((connection, id)),
+                ..
+            } = write.completion
             {
                 context.answer_request(connection, id, Err(refusal.clone()));
             }
         }
         self.blobs.handle_leadership_lost(context, shard);
+        self.sweeper.handle_leadership_lost(shard);
         for read in reads {
             if let ConfirmedRead::Client(connection, read) = read
                 && context.finish_client_read(connection)
@@ -105,6 +112,18 @@ impl Host {
                 } => {
                     self.shard_host.invalidate_fingerprints(shard, &project);
                     context.answer_request(connection, id, Ok(Response::Done))
+                }
+                Completion::Retention {
+                    request,
+                    is_deletion,
+                } => {
+                    self.sweeper.finish_write(shard);
+                    if is_deletion {
+                        self.shard_host.commit_deletion(shard);
+                    }
+                    if let Some((connection, id)) = request {
+                        context.answer_request(connection, id, Ok(encode_answer(true)));
+                    }
                 }
                 Completion::Deletion { connection, id } => {
                     self.shard_host.commit_deletion(shard);

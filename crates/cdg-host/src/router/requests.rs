@@ -31,7 +31,7 @@ pub(super) struct RequestJobOutput {
 }
 
 /// What remains to do after the reads of a request.
-enum RequestAction {
+pub(super) enum RequestAction {
     Respond(Response),
     DeleteThread {
         name: ThreadName,
@@ -102,8 +102,14 @@ impl Host {
             Request::SetFingerprint { shard, project, .. } if *shard < shard_count => identity
                 .check_role(project, AccessRole::Write)
                 .map(|()| *shard)?,
-            Request::ListThreads { shard, .. } if *shard < shard_count => *shard,
-            Request::ListThreads { shard, .. } | Request::SetFingerprint { shard, .. } => {
+            Request::ListThreads { shard, .. } | Request::Inventory { shard, .. }
+                if *shard < shard_count =>
+            {
+                *shard
+            }
+            Request::ListThreads { shard, .. }
+            | Request::Inventory { shard, .. }
+            | Request::SetFingerprint { shard, .. } => {
                 return Err(Refusal::Invalid(format!(
                     "shard {shard} is not below the shard count {shard_count}"
                 )));
@@ -125,6 +131,12 @@ impl Host {
         id: u64,
         request: Request,
     ) {
+        if let Request::Inventory { payload, .. } = &request {
+            if let Err(refusal) = self.start_inventory_request(connection, shard, id, payload) {
+                self.context.answer_request(connection, id, Err(refusal));
+            }
+            return;
+        }
         let context = &self.context;
         let identity = context.connections[&connection].identity.clone();
         let (cluster, unix_ms) = (context.get_cluster(), context.get_unix_ms());
@@ -174,12 +186,25 @@ impl Host {
                         staging_threads,
                     })
                 }
-                Request::Admin(_) | Request::Blobs { .. } | Request::ValidateChunk { .. } => {
-                    unreachable!("route_request refuses these requests")
+                Request::Admin(_)
+                | Request::Blobs { .. }
+                | Request::ValidateChunk { .. }
+                | Request::Inventory { .. } => {
+                    unreachable!("these requests are refused or handled earlier")
                 }
             },
         );
-        let leadership_epoch = context.shards[shard].leadership_epoch;
+        self.push_request_job(connection, id, job);
+    }
+
+    pub(super) fn push_request_job(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        job: Job<Result<RequestAction, Refusal>>,
+    ) {
+        let shard = job.shard;
+        let leadership_epoch = self.context.shards[shard].leadership_epoch;
         self.jobs.push_job(job.map_output(move |result| {
             JobOutput::Request(RequestJobOutput {
                 connection,

@@ -17,7 +17,7 @@ use crate::{ThreadId, catalog};
 
 impl ShardHost {
     /// Returns the thread `name`, and starts to load it if it is not in memory.
-    pub(super) fn find_or_load_thread(
+    pub fn find_or_load_thread(
         &mut self,
         context: &Context,
         shard: ShardId,

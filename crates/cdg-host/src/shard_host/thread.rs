@@ -146,6 +146,10 @@ impl Thread {
         self.converted_keys.is_none()
     }
 
+    pub fn is_loading(&self) -> bool {
+        self.load_waiters.is_some()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.sessions.is_empty()
             && self.pending.is_empty()

@@ -16,6 +16,7 @@ mod overlapping_syncs;
 mod pieces;
 mod random;
 mod restore;
+mod retention;
 mod round_trips;
 mod secrets;
 mod sessions;

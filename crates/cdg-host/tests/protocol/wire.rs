@@ -147,6 +147,10 @@ fn list_client_frames() -> Vec<ClientFrame> {
             hash: [7; 16],
         },
         Request::DeleteThread { thread },
+        Request::Inventory {
+            shard: 3,
+            payload: vec![1, 2].into(),
+        },
         Request::SetFingerprint {
             shard: 1,
             project: "project".into(),

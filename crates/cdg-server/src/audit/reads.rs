@@ -74,6 +74,7 @@ impl ReadRecorder {
             user: identity.user.clone(),
             action,
             thread: thread.map(ThreadName::to_string),
+            period_ms: None,
         };
         let (hour, key) = (event.time_ms / HOUR_MS, event.build_key());
         let mut known = self.known_keys.lock();

@@ -275,7 +275,7 @@ impl RepositoryWatcher<'_> {
         is_active
     }
 
-    /// Connects the threads that need a sync. An idle one is synced once more, and then deleted.
+    /// Connects the threads that need a sync. An idle one is synced once more, and then deleted, as is one that the host has deleted.
     fn check_threads(&mut self, synced_threads: &[LocalThread]) -> Result<()> {
         let unsynced = LocalThread::list_unsynced(self.layout.get_repository_directory())?;
         for thread in self.layout.list_threads()? {
@@ -292,6 +292,12 @@ impl RepositoryWatcher<'_> {
                 .is_none_or(|time| time.elapsed() >= THREAD_SYNC_INTERVAL);
             if needs_upload {
                 self.downloading_threads.remove(key);
+            }
+            if thread.is_deleted()
+                && !self.connections.contains_key(key)
+                && self.layout.prune_thread(&thread, false)?
+            {
+                continue;
             }
             if is_idle && (synced_threads.contains(&thread) || thread.is_deleted()) {
                 self.connections.remove(key);

@@ -3,11 +3,12 @@
 use std::io::Write;
 
 use anyhow::{Result, ensure};
-use cdg_server::audit::AuditFilter;
+use cdg_server::audit::{AuditAction, AuditFilter};
 use cdg_wire::ThreadName;
 use serde_json::json;
 
 use super::connection::ConnectionArguments;
+use super::retention::format_period;
 use super::search::parse_time_ms;
 use super::table::{format_time, print_table};
 
@@ -53,7 +54,13 @@ pub fn print_audit_log(arguments: Arguments) -> Result<()> {
         [
             format_time(event.time_ms),
             event.user.to_string(),
-            json!(event.action).as_str().unwrap_or_default().to_owned(),
+            match event.action {
+                AuditAction::Retention => format!(
+                    "retention {}",
+                    event.period_ms.map_or("off".to_owned(), format_period)
+                ),
+                action => json!(action).as_str().unwrap_or_default().to_owned(),
+            },
             event.thread.unwrap_or_else(|| "(all)".to_owned()),
         ]
     });

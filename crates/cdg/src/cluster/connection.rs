@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_server::admin::AdminClient;
+use cdg_server::inventory::InventoryClient;
 
 #[derive(clap::Args)]
 pub struct ConnectionArguments {
@@ -23,6 +24,10 @@ impl ConnectionArguments {
 
     pub fn create_request_client(&self) -> Result<RequestClient> {
         Ok(RequestClient::new(self.load_config()?, self.timeout)?)
+    }
+
+    pub fn connect_inventory_client(&self) -> Result<InventoryClient> {
+        Ok(InventoryClient::connect(self.load_config()?, self.timeout)?)
     }
 
     pub fn load_config(&self) -> Result<ServerConfig> {

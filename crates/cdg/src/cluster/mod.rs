@@ -9,6 +9,7 @@ mod create;
 mod demo;
 mod demo_storm;
 mod membership;
+mod retention;
 mod rotation;
 mod search;
 mod serve;
@@ -20,6 +21,7 @@ mod threads;
 mod token;
 mod up;
 mod upgrade;
+mod usage;
 
 use std::process::ExitCode;
 
@@ -56,6 +58,10 @@ pub enum Command {
     SignOn(sign_on::Arguments),
     /// List who read, wrote or erased threads
     Audit(audit::Arguments),
+    /// Show the number and size of threads, by project or user
+    Usage(usage::Arguments),
+    /// Show or set after what idle time the threads of a project are deleted
+    Retention(retention::Arguments),
     /// Add an incremental backup of a running cluster to a directory
     Backup(backup::Arguments),
 }
@@ -100,6 +106,8 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Token(arguments) => token::run_token_command(arguments),
         Command::SignOn(arguments) => sign_on::run_sign_on_command(arguments),
         Command::Audit(arguments) => audit::print_audit_log(arguments),
+        Command::Usage(arguments) => usage::print_usage(arguments),
+        Command::Retention(arguments) => retention::run_retention_command(arguments),
         Command::Backup(arguments) => backup::run_backup(arguments),
         Command::Cluster(command) => match command {
             ClusterCommand::Up(arguments) => up::run_local_cluster(arguments),

@@ -375,7 +375,7 @@ impl PreviousThread {
     }
 }
 
-/// Syncs the repository's other threads, and deletes idle ones.
+/// Syncs the repository's other threads, and deletes those that are idle or that the host has deleted.
 fn sync_previous_threads(
     current: &Layout,
     arguments: &SyncArguments,
@@ -407,7 +407,7 @@ fn sync_threads(
             );
             let result = match result {
                 Err(error) if !is_deleted => Err(error),
-                _ if should_prune => current.prune_thread(&thread, arguments.force),
+                _ if should_prune || is_deleted => current.prune_thread(&thread, arguments.force),
                 _ => Ok(false),
             };
             let error = match &result {
@@ -425,7 +425,7 @@ fn sync_threads(
             unchanged_threads.push(thread.clone());
         }
     }
-    threads.extend(download_redactions(&unchanged_threads, arguments));
+    threads.extend(download_redactions(current, &unchanged_threads, arguments));
     Ok(threads)
 }
 
@@ -441,26 +441,18 @@ fn describe_deleted_thread(thread: &LocalThread) -> Result<String> {
     ))
 }
 
-/// Syncs `threads`, which have nothing to upload, and returns those that may lack a redaction.
-fn download_redactions(threads: &[LocalThread], arguments: &SyncArguments) -> Vec<PreviousThread> {
+/// Syncs `threads`, which have nothing to upload, and returns those that may lack a redaction. Prunes and returns those that the host has deleted.
+fn download_redactions(
+    current: &Layout,
+    threads: &[LocalThread],
+    arguments: &SyncArguments,
+) -> Vec<PreviousThread> {
     let sync_thread = |thread: &LocalThread| {
         let sync_store = |store: &Store| arguments.sync_store(store).map(drop);
         let result = thread.clone().sync_with_claim(sync_store, sync_store);
-        match result {
-            // The thread is deleted, or the token is for another project.
-            Ok(_)
-            | Err(cdg_worktree::Error::Sync(SyncError::NotFound(_) | SyncError::Unauthorized(_))) => {
-                None
-            }
-            Err(error) => Some(PreviousThread {
-                thread: thread.get_name().to_owned(),
-                pruned: false,
-                is_deleted: false,
-                error: Some(error.format_chain()),
-            }),
-        }
+        (thread.clone(), result.map(drop))
     };
-    let mut failures = Vec::new();
+    let mut results = Vec::new();
     for group in threads.chunks(MAX_CONCURRENT_SYNC_COUNT) {
         std::thread::scope(|scope| {
             let tasks = Vec::from_iter(
@@ -468,14 +460,30 @@ fn download_redactions(threads: &[LocalThread], arguments: &SyncArguments) -> Ve
                     .iter()
                     .map(|thread| scope.spawn(|| sync_thread(thread))),
             );
-            failures.extend(
+            results.extend(
                 tasks
                     .into_iter()
-                    .filter_map(|task| task.join().expect("a sync does not panic")),
+                    .map(|task| task.join().expect("a sync does not panic")),
             );
         });
     }
-    failures
+    let describe_result = |(thread, result): (LocalThread, _)| {
+        let result = match result {
+            Err(cdg_worktree::Error::Sync(SyncError::NotFound(_))) => {
+                current.prune_thread(&thread, false)
+            }
+            // The token is for another project.
+            Ok(()) | Err(cdg_worktree::Error::Sync(SyncError::Unauthorized(_))) => Ok(false),
+            Err(error) => Err(error),
+        };
+        (!matches!(result, Ok(false))).then(|| PreviousThread {
+            thread: thread.get_name().to_owned(),
+            pruned: result.is_ok(),
+            is_deleted: result.is_ok(),
+            error: result.err().map(|error| error.format_chain()),
+        })
+    };
+    results.into_iter().filter_map(describe_result).collect()
 }
 
 pub fn format_pending_transcripts(byte_count: u64) -> String {

@@ -18,6 +18,7 @@ mod monitoring;
 mod node_environment;
 mod partitions;
 mod raw_connection;
+mod retention;
 mod revocation;
 mod slow_links;
 mod superseded_cluster;

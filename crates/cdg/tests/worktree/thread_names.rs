@@ -66,22 +66,28 @@ fn a_thread_without_commits_can_be_cloned_and_keeps_its_name() {
 }
 
 #[test]
-fn a_deleted_thread_is_pruned_on_request_or_once_it_is_idle() {
-    let age_threads = "cd .git/cdg; touch -t 202001010000 stores/* $(find directories -name membership.json -o -name retired)";
-    for is_requested in [true, false] {
+fn a_deleted_thread_is_pruned_by_the_next_sync_or_watcher() {
+    for command in ["sync", "sync --prune", "watch"] {
         let (_cluster, checkout) = start_host();
         checkout.run_cdg("init --thread shop/next");
         checkout.run_cdg("sync");
-        checkout.run_cdg(&format!("threads delete {THREAD} --yes"));
-        assert_eq!(checkout.run_json("sync")["previous_threads"], json!([]));
         assert_eq!(count_stores(&checkout), 2);
-        // The first sync retires the thread, and the second finds it idle.
-        for _ in 0..2 {
-            if !is_requested {
-                checkout.run_shell(age_threads);
-            }
-            let output = checkout.run_cdg(if is_requested { "sync --prune" } else { "sync" });
-            assert!(!output.contains("warning"), "{output}");
+        checkout.run_cdg(&format!("threads delete {THREAD} --yes"));
+        if command == "watch" {
+            let _watcher = checkout.start_watcher();
+            let is_pruned = || (count_stores(&checkout) == 1).then_some(());
+            cdg_testkit::wait_until(
+                "the copy is pruned",
+                cdg_testkit::DEFAULT_TIMEOUT,
+                is_pruned,
+            )
+            .unwrap();
+        } else {
+            let output = checkout.run_cdg(command);
+            assert!(
+                output.contains("Deleted the local copy") && !output.contains("warning"),
+                "{output}"
+            );
         }
         assert_eq!(count_stores(&checkout), 1);
     }
@@ -94,9 +100,11 @@ fn a_deleted_thread_with_unsent_changes_is_pruned_only_by_force() {
     checkout.run_cdg(&format!("threads delete {THREAD} --yes"));
     checkout.replace_text("tax.py", "7", "8");
     checkout.run_cdg("init --thread shop/next");
-    let output = checkout.run_cdg("sync --prune");
-    assert!(output.contains("`cdg sync --prune --force`"), "{output}");
-    assert_eq!(count_stores(&checkout), 2);
+    for command in ["sync", "sync --prune"] {
+        let output = checkout.run_cdg(command);
+        assert!(output.contains("`cdg sync --prune --force`"), "{output}");
+        assert_eq!(count_stores(&checkout), 2);
+    }
     checkout.run_cdg("sync --prune --force");
     assert_eq!(count_stores(&checkout), 1);
     assert_eq!(checkout.run_json("status")["unsynced_threads"], json!([]));

@@ -14,9 +14,24 @@ const MAX_BLAMED_FILE_LENGTH: u32 = 100_000;
 const MAX_VIEWER_CHAIN_LENGTH: usize = 12;
 /// These commands read no thread. `rpc` and `web` have the cells of their methods, and `mcp` calls
 /// the functions of other commands.
-pub const UNTIMED_COMMANDS: [&str; 15] = [
-    "audit", "cache", "cluster", "delete", "demo", "help", "mcp", "resume", "revert", "review",
-    "rpc", "serve", "sign-on", "token", "web",
+pub const UNTIMED_COMMANDS: [&str; 17] = [
+    "audit",
+    "cache",
+    "cluster",
+    "delete",
+    "demo",
+    "help",
+    "mcp",
+    "resume",
+    "retention",
+    "revert",
+    "review",
+    "rpc",
+    "serve",
+    "sign-on",
+    "token",
+    "usage",
+    "web",
 ];
 
 /// A history's head, its largest file, and the character in the middle of that file.
