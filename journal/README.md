@@ -127,6 +127,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Reverting a prompt, and resuming a thread](revert-and-resume.md)
 - [Starting a cluster on empty volumes](empty-volumes.md)
 - [Sign-on and the audit log](sign-on-and-audit.md)
+- [Usage and retention](retention.md)
 - [Searching a project on the nodes](redaction-scan.md)
 - [Finding what to redact](redaction-search.md)
 - [Blobs that cannot be verified](unverified-blobs.md)
