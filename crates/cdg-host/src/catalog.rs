@@ -113,6 +113,21 @@ pub fn write_deletion(batch: &mut WriteBatch, thread: &ThreadName) {
     batch.purge = true;
 }
 
+/// A part of a listing, and the cursor of the next part.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Page<T, C> {
+    pub items: Vec<T>,
+    pub next: Option<C>,
+}
+
+/// Returns an identity that may read exactly the threads of the valid `project`.
+pub fn create_project_reader(project: &str) -> Identity {
+    Identity {
+        user: "".into(),
+        roles: [(project.to_owned(), AccessRole::Read)].into(),
+    }
+}
+
 /// Lists the projects that `identity` may read, in ascending order. Returns `None` for all.
 pub fn list_readable_projects(identity: &Identity) -> Option<impl Iterator<Item = &String>> {
     (!identity.has_role(ALL_PROJECTS, AccessRole::Read))

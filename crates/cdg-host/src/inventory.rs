@@ -10,6 +10,7 @@ use cdg_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use crate::catalog::Page;
 use crate::catalog::{list_readable_projects, list_threads};
 pub use crate::retention::{ExpiringThread, PolicyChange, RetentionPolicy};
 use crate::store::{ReadError, ShardReader};
@@ -44,12 +45,6 @@ pub enum InventoryRequest {
         within_ms: u64,
         after: String,
     },
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Page<T, C> {
-    pub items: Vec<T>,
-    pub next: Option<C>,
 }
 
 /// A project, and a user who has created threads in it.
@@ -131,14 +126,6 @@ pub fn decode_answer<T: serde::de::DeserializeOwned>(response: &Response) -> Opt
         return None;
     };
     postcard::from_bytes(payload).ok()
-}
-
-/// Returns an identity that may read exactly the threads of the valid `project`.
-pub(crate) fn create_project_reader(project: &str) -> Identity {
-    Identity {
-        user: "".into(),
-        roles: [(project.to_owned(), AccessRole::Read)].into(),
-    }
 }
 
 /// Sums the threads by project and creator.

@@ -9,9 +9,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::blobs::check_stored_erasures;
-use crate::catalog::list_threads;
+use crate::catalog::{Page, create_project_reader, list_threads};
 use crate::deletion::read_first_actors;
-use crate::inventory::{Page, create_project_reader};
 use crate::keys::build_idle_key;
 use crate::log_reader::LogReader;
 use crate::store::{ReadError, ShardReader, WriteBatch};

@@ -12,7 +12,6 @@ use crate::ConnectionId;
 use crate::audit::{AuditAction, AuditEvent};
 use crate::blobs::BlobService;
 use crate::context::Context;
-use crate::inventory::encode_answer;
 use crate::jobs::{BACKGROUND_QUEUE, Job, JobClass};
 use crate::shard_host::ShardHost;
 use crate::shards::Completion;
@@ -208,13 +207,14 @@ impl Sweeper {
     }
 
     /// Answers request `id` of `connection` once `change` is committed. No deletion under the earlier policy follows it.
+    /// Returns false, and answers nothing, if the policy has another revision.
     pub fn change_policy(
         &mut self,
         context: &mut Context,
         shard: ShardId,
         (connection, id): (ConnectionId, u64),
         change: PolicyChange,
-    ) -> Result<(), Refusal> {
+    ) -> Result<bool, Refusal> {
         context.cluster_version.require(Version::V4, "retention")?;
         let timeline = context.get_cluster()?.timeline;
         let state = (self.shards.get_mut(&shard))
@@ -236,8 +236,7 @@ impl Sweeper {
             .get(&change.project)
             .map_or(0, |hosted| hosted.policy.revision);
         if revision != change.expected_revision {
-            context.answer_request(connection, id, Ok(encode_answer(false)));
-            return Ok(());
+            return Ok(false);
         }
         let (user, time_ms) = (
             context.connections[&connection].identity.user.clone(),
@@ -275,7 +274,7 @@ impl Sweeper {
         );
         state.due_ms = 0;
         state.propose_batch(context, shard, batch, Some((connection, id)));
-        Ok(())
+        Ok(true)
     }
 
     /// Takes the next step of each sweep. A step waits for the previous one's job and writes.

@@ -5,9 +5,8 @@ use cdg_wire::{AccessRole, Refusal, ShardId};
 use super::Host;
 use super::requests::RequestAction;
 use crate::ConnectionId;
-use crate::inventory::{
-    InventoryRequest, create_project_reader, encode_answer, sum_blobs, sum_threads,
-};
+use crate::catalog::create_project_reader;
+use crate::inventory::{InventoryRequest, encode_answer, sum_blobs, sum_threads};
 use crate::jobs::{Job, JobClass, get_request_queue};
 use crate::retention::{list_expiring_threads, read_policies};
 
@@ -24,7 +23,10 @@ impl Host {
         let identity = context.connections[&connection].identity.clone();
         let request = match InventoryRequest::decode(payload, &identity)? {
             InventoryRequest::ChangePolicy(change) => {
-                return (self.sweeper).change_policy(context, shard, (connection, id), change);
+                if !(self.sweeper).change_policy(context, shard, (connection, id), change)? {
+                    context.answer_request(connection, id, Ok(encode_answer(false)));
+                }
+                return Ok(());
             }
             request => request,
         };
