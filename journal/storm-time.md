@@ -165,3 +165,8 @@ One run of 0e4a1620, with 2.41 GB/s of raw TCP and every state hash verified. Th
 It holds, and misses the target. Replicas computed for 44% of the time, were on disk for 3%, and waited for the acknowledgement (16%), files parts (13%), a message (6%)
 and transcripts (17%). Unlike with 300, their machines were 42% idle, and all had the view in time. The host sent 2.2 GB, twice as much as for 300, and lost 20% of its cores
 to the hypervisor, so it is probably the limit here. The last four machines had lost 38 to 43% of theirs.
+
+## Question after removing the chain
+
+The chain is gone, references are batched, and a read can wait for a head view. One machine shows neither the host's packet rate through a real link nor whether the view arrives
+in time when every replica has its own core. Do acknowledgements and ready improve, and what is the limit then? The cluster is again that of the target.
