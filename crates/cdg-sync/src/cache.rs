@@ -1,6 +1,6 @@
 //! The connection to a cache, which turns the references of a fetch into their payloads.
 //!
-//! The host's frames keep their order. The cache gets only block IDs and ciphertext, and a block counts
+//! The host's frames keep their order, except that requested deltas pass the stream of transcripts. The cache gets only block IDs and ciphertext, and a block counts
 //! only if it has the hash that the host has named.
 
 use std::collections::VecDeque;
@@ -8,7 +8,7 @@ use std::mem;
 
 use cdg_wire::blocks::{BlockId, BlockReference, CacheIdentity, SealedBlock};
 use cdg_wire::cache_frame::{CACHE_HEARTBEAT_INTERVAL_MS, CACHE_SCHEME, CacheDecoder, CacheFrame};
-use cdg_wire::{ClientFrame, ItemContent, ServerFrame};
+use cdg_wire::{ClientFrame, ItemContent, ServerFrame, Stream};
 
 use super::cache_speed::{SpeedCheck, Verdict};
 use super::socket::{Socket, Transport};
@@ -34,6 +34,18 @@ fn get_block_bytes(block: &Option<AwaitedBlock>) -> usize {
     block
         .as_ref()
         .map_or(0, |block| block.reference.byte_count as usize)
+}
+
+fn get_stream(frame: &ServerFrame) -> Option<Stream> {
+    match frame {
+        ServerFrame::Piece { stream, .. } => Some(*stream),
+        ServerFrame::Item { header, .. } => Some(header.get_stream()),
+        ServerFrame::ReadFinished => Some(Stream::Requested),
+        ServerFrame::TranscriptOffset(_) | ServerFrame::CreditRequest(_) => {
+            Some(Stream::Transcripts)
+        }
+        _ => None,
+    }
 }
 
 pub struct CacheConnection {
@@ -220,22 +232,41 @@ impl CacheConnection {
                     "the host has ended the fetch",
                 ));
             }
-            (frame, None) => self.queue.push_back((frame, None)),
-            (frame, Some(reference)) => {
-                let (id, route) = (reference.id, reference.route.clone());
-                let block = AwaitedBlock {
-                    reference,
-                    content: None,
-                    is_requested: false,
-                };
-                self.queue.push_back((frame, Some(block)));
-                self.fill_window();
-                if self.window_count < self.queue.len() {
-                    CacheFrame::Prefetch { id, route }.encode(&mut self.output);
-                }
-            }
+            (frame, reference) => self.queue_frame(frame, reference),
         }
         Ok(())
+    }
+
+    fn queue_frame(&mut self, frame: ServerFrame, reference: Option<Box<BlockReference>>) {
+        let is_urgent = get_stream(&frame) == Some(Stream::Requested);
+        let passed_frames = (self.queue.iter().rev())
+            .take_while(|(other, _)| is_urgent && get_stream(other) == Some(Stream::Transcripts));
+        let index = self.queue.len() - passed_frames.count();
+        let block = reference.map(|reference| AwaitedBlock {
+            reference,
+            content: None,
+            is_requested: false,
+        });
+        self.fill_window();
+        let is_in_window = index < self.window_count
+            || index == self.window_count && (is_urgent || self.window_bytes < WINDOW_BYTES);
+        if is_in_window {
+            self.window_count += 1;
+            self.window_bytes += get_block_bytes(&block);
+        }
+        if let Some(block) = &block {
+            let (id, route, can_fill) = (block.reference.id, block.reference.route.clone(), true);
+            let request = match is_in_window {
+                true => CacheFrame::Get {
+                    id,
+                    route,
+                    can_fill,
+                },
+                false => CacheFrame::Prefetch { id, route },
+            };
+            request.encode(&mut self.output);
+        }
+        self.queue.insert(index, (frame, block));
     }
 
     /// Asks the cache for the next blocks, up to [`WINDOW_BYTES`].

@@ -32,6 +32,8 @@ pub struct FollowerConnection {
     pub socket: Socket,
     pub cache: Option<CacheConnection>,
     fetch: Option<Fetch>,
+    /// Whether a request for deltas is unanswered.
+    pub has_request: bool,
     /// The last turn with a fetch.
     active_ms: u64,
     /// `None` if the address is known to be reachable.
@@ -53,6 +55,7 @@ impl FollowerConnection {
             socket: Socket::connect(transport, address),
             cache: cache_address.map(|address| CacheConnection::connect(transport, address)),
             fetch: None,
+            has_request: false,
             active_ms: transport.now_ms,
         }
     }
@@ -89,6 +92,14 @@ impl FollowerConnection {
 
     pub fn is_fetching(&self) -> bool {
         self.fetch.is_some()
+    }
+
+    /// Returns whether a request for deltas would get its answer through the cache.
+    pub fn accepts_request(&self) -> bool {
+        self.cache.is_some()
+            && (self.fetch.as_ref()).is_some_and(|fetch| {
+                fetch.unsent_request.is_none() && fetch.delegation.stream == Stream::Transcripts
+            })
     }
 
     fn get_connect_deadline_ms(&self) -> Option<u64> {
@@ -163,6 +174,7 @@ impl FollowerConnection {
         while !inbox.is_full()
             && let Some(frame) = self.receive_frame()?
         {
+            self.has_request &= !matches!(frame, ServerFrame::ReadFinished);
             inbox.add_frame(frame)?;
         }
         let position = inbox.get_position();

@@ -196,6 +196,11 @@ impl Inbox {
         }
     }
 
+    /// Discards the start of the answer to a request for deltas.
+    pub fn cancel_request(&mut self) {
+        self.requested.clear();
+    }
+
     pub fn cancel_backoff(&mut self) {
         self.backoff = None;
     }

@@ -202,7 +202,7 @@ impl Session {
         if self.is_open {
             self.transcripts.send_request(
                 now_ms,
-                &mut self.socket,
+                (&mut self.socket, self.follower.as_mut()),
                 store,
                 &urgent_deltas,
                 is_stream_finished,
@@ -610,6 +610,10 @@ impl Session {
 
     pub fn close_follower(&mut self, transport: &mut Transport) {
         if let Some(follower) = self.follower.take() {
+            if follower.has_request {
+                self.transcripts.cancel_request();
+                self.inbox.cancel_request();
+            }
             follower.close(transport);
         }
     }

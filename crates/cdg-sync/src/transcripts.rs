@@ -5,6 +5,7 @@ use cdg_graph::{ActorId, DeltaId};
 use cdg_wire::{ClientFrame, DeltaRange};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::follower::FollowerConnection;
 use super::inbox::Commit;
 use super::socket::Socket;
 use super::{Cause, PendingTranscript, ReplicaStore, SyncError};
@@ -20,6 +21,8 @@ pub struct TranscriptFetcher {
     pending: Option<Vec<PendingTranscript>>,
     /// The first deltas of the chunks that were requested since the last retry.
     requested_ids: FxHashSet<DeltaId>,
+    /// Those that were requested through a cache. Only the session's answer shows that a text is lost.
+    cached_ids: FxHashSet<DeltaId>,
     is_waiting: bool,
     retry_ms: Option<u64>,
 }
@@ -35,11 +38,17 @@ impl TranscriptFetcher {
     pub fn retry_all(&mut self) {
         (self.pending, self.retry_ms) = (None, None);
         self.requested_ids.clear();
+        self.cached_ids.clear();
     }
 
     /// Makes the next request list the store again.
     pub fn invalidate_listing(&mut self) {
         self.pending = None;
+    }
+
+    /// Call it if the connection of the unanswered request has closed.
+    pub fn cancel_request(&mut self) {
+        self.is_waiting = false;
     }
 
     pub fn handle_commit(&mut self, commit: &Commit) {
@@ -85,7 +94,7 @@ impl TranscriptFetcher {
     pub fn send_request(
         &mut self,
         now_ms: u64,
-        socket: &mut Socket,
+        (socket, follower): (&mut Socket, Option<&mut FollowerConnection>),
         store: &mut dyn ReplicaStore,
         urgent_deltas: &[DeltaId],
         is_stream_finished: bool,
@@ -106,14 +115,23 @@ impl TranscriptFetcher {
         if self.is_waiting || pending.is_empty() {
             return Ok(());
         }
+        let get_id = |chunk: &PendingTranscript| chunk.ranges[0].get_first_id();
+        let chunks = Vec::from_iter(pending.iter().filter(|chunk| {
+            (urgent_deltas.is_empty() || holds_any(chunk, urgent_deltas))
+                && !self.requested_ids.contains(&get_id(chunk))
+        }));
+        // The cache needs those blocks anyway, and many replicas may ask for the same ones.
+        let follower = follower.filter(|follower| {
+            follower.accepts_request()
+                && !(chunks.iter()).any(|chunk| self.cached_ids.contains(&get_id(chunk)))
+        });
+        let ids = match follower {
+            Some(_) => &mut self.cached_ids,
+            None => &mut self.requested_ids,
+        };
         let (mut ranges, mut byte_count) = (Vec::new(), 0);
-        for chunk in pending
-            .iter()
-            .filter(|chunk| urgent_deltas.is_empty() || holds_any(chunk, urgent_deltas))
-        {
-            if byte_count < REQUEST_BYTES
-                && self.requested_ids.insert(chunk.ranges[0].get_first_id())
-            {
+        for chunk in chunks {
+            if byte_count < REQUEST_BYTES && ids.insert(get_id(chunk)) {
                 byte_count += chunk.decoded_bytes;
                 ranges.extend_from_slice(&chunk.ranges);
             }
@@ -125,6 +143,10 @@ impl TranscriptFetcher {
                 .iter()
                 .map(|range| (range.actor, range.end))
                 .collect();
+            let socket = follower.map_or(socket, |follower| {
+                follower.has_request = true;
+                &mut follower.socket
+            });
             socket.send_frame(&ClientFrame::ReadDeltas(ranges.into()));
         } else {
             self.retry_ms.get_or_insert(now_ms + RETRY_INTERVAL_MS);

@@ -164,7 +164,7 @@ impl DownloadContext<'_> {
         entry: &Entry,
         offset: usize,
     ) -> Result<Option<Range<usize>>, CacheKey> {
-        let (Some(blocks), Stream::Entries | Stream::Transcripts) = (&self.download.blocks, stream)
+        let Some(blocks) = (self.download.blocks.as_ref()).filter(|_| stream != Stream::Redactions)
         else {
             return Ok(None);
         };

@@ -1,7 +1,7 @@
 //! The start and the end of a session's download, and the frames that control it.
 
 use cdg_wire::blocks::BlockId;
-use cdg_wire::{Delivery, DeltaRanges, DownloadPosition, Refusal};
+use cdg_wire::{Delivery, DeltaRanges, DownloadPosition, Refusal, ServerFrame};
 
 use super::Distributor;
 use super::download_state::{BlockFetch, Download};
@@ -184,13 +184,23 @@ impl Distributor {
         Ok(())
     }
 
+    /// A fetch through a cache may ask too. Only the host can locate deltas, so other nodes find none.
     pub fn request_deltas(
         &mut self,
+        context: &mut Context,
         threads: &ThreadTable,
         connection: ConnectionId,
         ranges: DeltaRanges,
     ) -> Result<(), Refusal> {
-        let download = self.get_download(connection)?;
+        let download = (self.downloads.get_mut(&connection))
+            .filter(|download| download.kind == SessionKind::Host || download.blocks.is_some())
+            .ok_or_else(|| SessionKind::Host.create_absence_refusal())?;
+        if download.kind == SessionKind::Fetch
+            && !context.shards[threads[download.thread].shard].is_leader
+        {
+            (context.outbox).send_frame(connection, ServerFrame::ReadFinished);
+            return Ok(());
+        }
         if std::mem::replace(&mut download.has_request, true) {
             return Err(Refusal::Invalid(
                 "an earlier request for deltas is unanswered".into(),

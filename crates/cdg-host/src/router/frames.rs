@@ -117,7 +117,7 @@ impl Host {
                 distributor.request_block(&shard_host.threads, connection, id)?
             }
             ClientFrame::ReadDeltas(ranges) => {
-                distributor.request_deltas(&shard_host.threads, connection, ranges)?
+                distributor.request_deltas(context, &shard_host.threads, connection, ranges)?
             }
             ClientFrame::Resume {
                 position,

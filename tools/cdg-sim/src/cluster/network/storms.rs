@@ -30,6 +30,8 @@ const STEP: Duration = Duration::from_micros(250);
 const ONE_WAY_DELAY: Duration = Duration::from_millis(1);
 const STORM_THREAD: &str = "storm/thread";
 const LIVE_INTERVAL_MS: u64 = 10;
+/// The time from a replica's last files part to its edit.
+const READ_DURATION_MS: u64 = 200;
 const MAX_DURATION_MS: u64 = 60_000;
 
 /// The encoded answer to the offer of a backlog.
@@ -62,6 +64,7 @@ struct Outcome {
     acknowledged_ms: u64,
     thread_acknowledged_ms: BTreeMap<String, u64>,
     ready_ms: u64,
+    message_read_ms: u64,
     rejoined_ms: u64,
     /// The slowest acknowledgement of an edit in another thread of the storm's shard.
     live_ms: u64,
@@ -82,7 +85,9 @@ struct Replica {
     store: MemoryStore,
     connections: BTreeMap<SocketId, ConnectionId>,
     has_input: bool,
+    edit_ms: Option<u64>,
     has_edited: bool,
+    message_read_ms: u64,
     /// How long the backlog takes to encode. It is 0 once that has started.
     encoding_ms: u64,
     /// The client sends and receives nothing before this time.
@@ -105,7 +110,9 @@ impl Replica {
             store,
             connections: BTreeMap::new(),
             has_input: true,
+            edit_ms: None,
             has_edited: false,
+            message_read_ms: 0,
             encoding_ms,
             busy_until_ms: 0,
         }
@@ -157,7 +164,10 @@ impl Replica {
                 ClientOutput::Close { socket } => {
                     cluster.send_to_node(self.connections[&socket], SocketEvent::Closed)
                 }
-                ClientOutput::SyncFinished { result, .. } => drop(result.unwrap()),
+                ClientOutput::SyncFinished { result, .. } => {
+                    result.unwrap();
+                    self.message_read_ms = now_ms;
+                }
             }
         }
         opened
@@ -324,8 +334,9 @@ fn run_storm_in_threads(
             .max(oldest_ms.map_or(0, |saved_ms| now_ms - saved_ms));
         let mut is_uploading = false;
         for ((replica, thread), actor) in replicas.iter_mut().zip(threads).zip(1..) {
-            if storm.ready_edit_bytes > 0
-                && replica.store.get_delta_count() >= delta_count
+            if replica.store.get_delta_count() >= delta_count
+                && storm.ready_edit_bytes > 0
+                && now_ms >= *replica.edit_ms.get_or_insert(now_ms + READ_DURATION_MS)
                 && !std::mem::replace(&mut replica.has_edited, true)
             {
                 let length = storm.ready_edit_bytes / 3 * 4;
@@ -367,6 +378,8 @@ fn run_storm_in_threads(
     for metrics in cluster.list_cache_metrics() {
         outcome.avoided_source_count += metrics.failed_peer_count + metrics.slow_source_count;
     }
+    let read_times = replicas.iter().map(|replica| replica.message_read_ms);
+    outcome.message_read_ms = read_times.max().unwrap().saturating_sub(start_ms);
     let statuses = replicas.iter().map(|replica| replica.client.get_status());
     outcome.cache_error_count = statuses
         .filter(|status| status.cache_error.is_some())

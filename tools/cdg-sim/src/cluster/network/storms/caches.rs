@@ -3,7 +3,7 @@
 use cdg_node::NodeConfig;
 use cdg_wire::get_thread_shard;
 
-use super::{Outcome, STORM_THREAD, Storm, run_cached_storm, run_storm};
+use super::{Outcome, READ_DURATION_MS, STORM_THREAD, Storm, run_cached_storm, run_storm};
 use crate::cluster::{CacheCondition, Cluster, StopMode};
 
 const CACHE_COUNT: usize = 10;
@@ -78,6 +78,37 @@ fn nodes_send_about_one_copy() {
         "{cached:?}; direct {direct:?}"
     );
     assert!(cached.ready_ms < cached.rejoined_ms, "{cached:?}");
+}
+
+#[test]
+fn urgent_messages_use_the_caches_and_outlast_a_faulty_one() {
+    let storm = Storm {
+        replica_count: 60,
+        ready_edit_bytes: 100,
+        link_bytes_per_second: 30_000_000,
+        ..STORM
+    };
+    let healthy = run_cached_storm(storm, 0, CACHE_COUNT, reduce_window, |_, _| {});
+    println!("{healthy:?}");
+    assert!(
+        healthy.downloaded_bytes < healthy.uploaded_bytes * 3 / 2,
+        "{healthy:?}"
+    );
+    assert!(
+        healthy.message_read_ms < healthy.rejoined_ms - 100,
+        "{healthy:?}"
+    );
+    for condition in [CacheCondition::Dead, CacheCondition::Withholding] {
+        let fault_ms = healthy.ready_ms + READ_DURATION_MS;
+        let outcome = run_faulty_storm(storm, CACHE_COUNT, reduce_window, fault_ms, |cluster| {
+            cluster.set_cache_condition(1, condition)
+        });
+        println!("{outcome:?}");
+        assert!(
+            outcome.rejoined_ms <= healthy.rejoined_ms + MAX_FAULT_COST_MS,
+            "{condition:?}: {outcome:?}; healthy {healthy:?}"
+        );
+    }
 }
 
 #[test]
