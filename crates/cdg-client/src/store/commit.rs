@@ -231,9 +231,12 @@ impl<'a> PreparedBatch<'a> {
             .files
             .create_writer(plan.redactions.get_count(), count_redactions);
         // Few transcripts are ever read.
-        writer.is_uncached = is_recent || !self.batch.transcripts.is_empty();
+        let has_data_file = byte_count >= store.shared.tuning.min_data_file_bytes;
+        if has_data_file && (is_recent || !self.batch.transcripts.is_empty()) {
+            writer.bypass_page_cache();
+        }
         for payload in payloads {
-            if byte_count >= store.shared.tuning.min_data_file_bytes {
+            if has_data_file {
                 writer.move_payload(payload)?;
             } else if let Payload::Inline(bytes) = payload {
                 // The state must not keep a larger buffer alive.

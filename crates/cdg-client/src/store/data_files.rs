@@ -14,15 +14,13 @@ use bytes::Bytes;
 use cdg_buffer::{MAX_HEAP_BYTES, SpillBuffer};
 use serde::{Deserialize, Serialize};
 
+use super::direct_io::AlignedBuffer;
 use super::disk::{Disk, DiskFile, LinkState, OpenMode, ignore_not_found};
 use super::error::{IoContext, Result, StoreError};
 
 pub(super) const DATA_DIRECTORY: &str = "data";
 /// Smaller payloads share a system call.
 const BUFFER_BYTES: usize = 32 << 10;
-/// A direct write waits for the disk, so smaller payloads are joined to writes of the size below.
-const MAX_JOINED_UNCACHED_BYTES: usize = 256 << 10;
-const UNCACHED_BUFFER_BYTES: usize = 768 << 10;
 
 /// Six random bytes, after the low bytes of the redaction count at which the file was started.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -161,7 +159,7 @@ impl DataFiles {
             buffer: Vec::new(),
             written_bytes: 0,
             is_referenced: false,
-            is_uncached: false,
+            uncached_buffer: None,
         }
     }
 
@@ -319,11 +317,17 @@ pub(super) struct DataWriter<'a> {
     buffer: Vec<u8>,
     written_bytes: u64,
     is_referenced: bool,
-    /// Whether the next payloads bypass the page cache.
-    pub is_uncached: bool,
+    /// Replaces `buffer` if the file bypasses the page cache.
+    uncached_buffer: Option<AlignedBuffer>,
 }
 
 impl DataWriter<'_> {
+    /// Makes the file bypass the page cache. It must not have a payload yet.
+    pub fn bypass_page_cache(&mut self) {
+        debug_assert!(self.file.is_none());
+        self.uncached_buffer = Some(AlignedBuffer::new());
+    }
+
     pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<Extent> {
         let id = match &self.file {
             Some((id, _)) => *id,
@@ -338,23 +342,31 @@ impl DataWriter<'_> {
                 id
             }
         };
-        let extent = Extent {
-            file: id,
-            offset: self.written_bytes + self.buffer.len() as u64,
-            length: bytes.len() as u32,
-            checksum: crc32fast::hash(bytes),
-        };
-        if self.is_uncached && bytes.len() < MAX_JOINED_UNCACHED_BYTES {
-            self.buffer.extend_from_slice(bytes);
-            if self.buffer.len() >= UNCACHED_BUFFER_BYTES {
+        let buffered =
+            (self.uncached_buffer.as_ref()).map_or(&self.buffer[..], AlignedBuffer::get_bytes);
+        let offset = self.written_bytes + buffered.len() as u64;
+        let (mut hasher, mut remaining) = (crc32fast::Hasher::new(), bytes);
+        while let Some(buffer) = &mut self.uncached_buffer
+            && !remaining.is_empty()
+        {
+            // The copy is in the CPU cache.
+            hasher.update(buffer.append_prefix(&mut remaining));
+            if buffer.is_full() {
                 self.write_buffer_and(&[])?;
             }
-        } else if self.buffer.len() + bytes.len() < BUFFER_BYTES {
-            self.buffer.extend_from_slice(bytes);
-        } else {
-            self.write_buffer_and(bytes)?;
         }
-        Ok(extent)
+        hasher.update(remaining);
+        if self.buffer.len() + remaining.len() < BUFFER_BYTES {
+            self.buffer.extend_from_slice(remaining);
+        } else {
+            self.write_buffer_and(remaining)?;
+        }
+        Ok(Extent {
+            file: id,
+            offset,
+            length: bytes.len() as u32,
+            checksum: hasher.finalize(),
+        })
     }
 
     /// Moves an inline `payload` to the file.
@@ -365,14 +377,19 @@ impl DataWriter<'_> {
         Ok(())
     }
 
+    /// `bytes` must be empty if the file bypasses the page cache.
     fn write_buffer_and(&mut self, bytes: &[u8]) -> Result<()> {
         if let Some((id, file)) = &self.file {
+            let path = self.files.get_path(*id);
+            if let Some(buffer) = &mut self.uncached_buffer {
+                (file.write_uncached(buffer.get_bytes(), self.written_bytes))
+                    .add_context("write", &path)?;
+                self.written_bytes += buffer.get_bytes().len() as u64;
+                buffer.clear();
+                return Ok(());
+            }
             for part in [&self.buffer[..], bytes] {
-                let result = match self.is_uncached {
-                    true => file.write_uncached(part, self.written_bytes),
-                    false => file.write_at(part, self.written_bytes),
-                };
-                result.add_context("write", &self.files.get_path(*id))?;
+                (file.write_at(part, self.written_bytes)).add_context("write", &path)?;
                 self.written_bytes += part.len() as u64;
             }
         }

@@ -3,7 +3,6 @@
 //! Caching data that is fsynced at once and seldom read only evicts useful pages, and allocating its
 //! pages can take longer than the disk write. See `journal/storm-uploads.md`.
 
-use std::cell::RefCell;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -11,46 +10,63 @@ use std::os::unix::fs::FileExt;
 /// Of the file offset, the length and the memory of a direct write.
 const ALIGNMENT_BYTES: usize = 4096;
 /// A smaller write would only add a disk operation.
-const MIN_DIRECT_BYTES: usize = 128 << 10;
+const MIN_DIRECT_BYTES: usize = 32 << 10;
+/// A direct write waits for the disk, so payloads are joined to writes of this size.
 const BUFFER_BYTES: usize = 1 << 20;
 
-thread_local! {
-    static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; BUFFER_BYTES + ALIGNMENT_BYTES]);
+/// Joins payloads in memory from which [`write_uncached`] can write directly.
+pub(super) struct AlignedBuffer {
+    bytes: Vec<u8>,
+    /// The index of the first aligned byte.
+    start: usize,
 }
 
-/// As [`FileExt::write_all_at`], but whole blocks bypass the page cache if the file system allows it.
-/// The bytes are durable only after an fsync.
+impl AlignedBuffer {
+    pub fn new() -> Self {
+        let mut bytes = Vec::<u8>::with_capacity(BUFFER_BYTES + ALIGNMENT_BYTES);
+        let start = bytes.as_ptr().addr().wrapping_neg() % ALIGNMENT_BYTES;
+        bytes.resize(start, 0);
+        Self { bytes, start }
+    }
+
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.get_bytes().len() == BUFFER_BYTES
+    }
+
+    /// Moves as many bytes as fit from the start of `input`, and returns their copy.
+    pub fn append_prefix(&mut self, input: &mut &[u8]) -> &[u8] {
+        let end = self.bytes.len();
+        let prefix;
+        (prefix, *input) = input.split_at(input.len().min(BUFFER_BYTES - self.get_bytes().len()));
+        self.bytes.extend_from_slice(prefix);
+        &self.bytes[end..]
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.truncate(self.start);
+    }
+}
+
+/// As [`FileExt::write_all_at`], but whole blocks bypass the page cache if `bytes` and `offset` are aligned
+/// and the file system allows it. The bytes are durable only after an fsync.
 pub(super) fn write_uncached(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
-    let is_large = bytes.len() >= MIN_DIRECT_BYTES;
-    let Some(direct_file) = is_large.then(|| reopen_direct(file)).flatten() else {
-        return file.write_all_at(bytes, offset);
-    };
-    let aligned_offset = offset.next_multiple_of(ALIGNMENT_BYTES as u64);
-    let (head, rest) = bytes.split_at((aligned_offset - offset) as usize);
-    let written_bytes = write_blocks(&direct_file, rest, aligned_offset)?;
-    file.write_all_at(head, offset)?;
-    file.write_all_at(
-        &rest[written_bytes..],
-        aligned_offset + written_bytes as u64,
-    )
-}
-
-/// Writes the whole blocks at the start of `bytes`, and returns their size.
-fn write_blocks(file: &File, bytes: &[u8], offset: u64) -> io::Result<usize> {
-    BUFFER.with_borrow_mut(|buffer| {
-        let (start, mut written_bytes) = (buffer.as_ptr().align_offset(ALIGNMENT_BYTES), 0);
-        for part in bytes[..bytes.len() - bytes.len() % ALIGNMENT_BYTES].chunks(BUFFER_BYTES) {
-            let aligned_part = &mut buffer[start..][..part.len()];
-            aligned_part.copy_from_slice(part);
-            match file.write_all_at(aligned_part, offset + written_bytes as u64) {
-                // The file system needs a larger alignment.
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput => break,
-                result => result?,
-            }
-            written_bytes += part.len();
+    let is_direct =
+        bytes.len() >= MIN_DIRECT_BYTES && offset.is_multiple_of(ALIGNMENT_BYTES as u64);
+    let mut direct_bytes = 0;
+    if let Some(direct_file) = is_direct.then(|| reopen_direct(file)).flatten() {
+        let blocks = &bytes[..bytes.len() - bytes.len() % ALIGNMENT_BYTES];
+        match direct_file.write_all_at(blocks, offset) {
+            Ok(()) => direct_bytes = blocks.len(),
+            // The file system needs a larger alignment.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+            Err(error) => return Err(error),
         }
-        Ok(written_bytes)
-    })
+    }
+    file.write_all_at(&bytes[direct_bytes..], offset + direct_bytes as u64)
 }
 
 /// The flag belongs to a descriptor, and other threads may be reading through that of `file`.
@@ -85,10 +101,16 @@ mod tests {
             300_001..2_500_000,
             4096..4096 * 50,
             77..1_200_000,
+            0..2_600_001,
         ];
         for (seed, range) in ranges.into_iter().enumerate() {
             let bytes = Vec::from_iter(range.clone().map(|index| (index % 251 + seed) as u8));
-            write_uncached(&file, &bytes, range.start as u64).unwrap();
+            let (mut buffer, mut remaining) = (AlignedBuffer::new(), &bytes[..]);
+            while !remaining.is_empty() {
+                let offset = (range.end - remaining.len()) as u64;
+                write_uncached(&file, buffer.append_prefix(&mut remaining), offset).unwrap();
+                buffer.clear();
+            }
             expected.resize(expected.len().max(range.end), 0);
             expected[range].copy_from_slice(&bytes);
             let mut actual = vec![0; file.metadata().unwrap().len() as usize];

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::data_files::Extent;
 
 /// A smaller commit uses the page cache.
-const MIN_COMMIT_BYTES: usize = 512 << 10;
+const MIN_COMMIT_BYTES: usize = 64 << 10;
 /// So does a commit that would exceed this size, or this number of unused checks.
 const MAX_BYTES: usize = 48 << 20;
 const MAX_CHECK_COUNT: usize = 1 << 16;

@@ -77,7 +77,15 @@ type UserSpans = SmallVec<[(SequenceRange, Arc<Users>); 1]>;
 
 /// The users that were last reported for each delta.
 #[derive(Default)]
-pub(super) struct UserMap(FxHashMap<ActorId, UserSpans>);
+pub(super) struct UserMap {
+    spans: FxHashMap<ActorId, UserSpans>,
+    /// The total length of `spans`.
+    delta_count: u64,
+}
+
+fn sum_span_lengths(spans: &UserSpans) -> u64 {
+    spans.iter().map(|(span, _)| span.get_delta_count()).sum()
+}
 
 impl UserMap {
     /// Lists, in order, the parts of `range` that have users.
@@ -85,22 +93,20 @@ impl UserMap {
         &self,
         range: SequenceRange,
     ) -> impl Iterator<Item = (SequenceRange, &Users)> {
-        let spans = self.0.get(&range.actor).into_iter().flatten();
+        let spans = self.spans.get(&range.actor).into_iter().flatten();
         spans.filter_map(move |(span, users)| {
             Some((span.intersect(range.start, range.end)?, &**users))
         })
     }
 
     pub fn count_deltas(&self) -> u64 {
-        let spans = self.0.values().flatten();
-        spans
-            .map(|(span, _)| u64::from(span.end - span.start))
-            .sum()
+        self.delta_count
     }
 
     pub fn set_users(&mut self, users: &Arc<Users>, ranges: &[SequenceRange]) {
         for &range in ranges {
-            let spans = self.0.entry(range.actor).or_default();
+            let spans = self.spans.entry(range.actor).or_default();
+            self.delta_count -= sum_span_lengths(spans);
             let list_parts = |start, end| {
                 (spans.iter()).filter_map(move |(span, users)| {
                     Some((span.intersect(start, end)?, users.clone()))
@@ -113,11 +119,12 @@ impl UserMap {
             spans.dedup_by(|(next, next_users), (span, users)| {
                 users == next_users && span.try_extend(*next)
             });
+            self.delta_count += sum_span_lengths(spans);
         }
     }
 
     pub fn list_ranges(&self) -> impl Iterator<Item = UserRanges> {
-        let spans = self.0.values().flatten();
+        let spans = self.spans.values().flatten();
         group_by_users(spans.map(|(range, users)| (*range, Users::clone(users))))
     }
 
