@@ -139,6 +139,13 @@ pub fn verify_checksum(bytes: &[u8]) -> Result<&[u8], DecodeError> {
     Ok(content)
 }
 
+/// As [`String::from_utf8`], with the processor's widest SIMD instructions.
+pub fn decode_utf8(bytes: Vec<u8>) -> Result<String, DecodeError> {
+    simdutf8::basic::from_utf8(&bytes).map_err(|_| DecodeError::Invalid("text is not UTF-8"))?;
+    // SAFETY: the bytes were just validated.
+    Ok(unsafe { String::from_utf8_unchecked(bytes) })
+}
+
 /// A cursor over untrusted bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Reader<'a>(&'a [u8]);

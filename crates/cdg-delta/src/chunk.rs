@@ -28,8 +28,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::binary::{
-    Reader, append_checksum, verify_checksum, write_compressed, write_compressed_with_annex,
-    write_varint,
+    Reader, append_checksum, decode_utf8, verify_checksum, write_compressed,
+    write_compressed_with_annex, write_varint,
 };
 use crate::body::Columns;
 use crate::external_id_table::{
@@ -474,8 +474,7 @@ impl Chunk {
         let sizes = reader.read_compressed(15 * self.get_max_run_count())?;
         let mut read_column = || reader.read_compressed(MAX_CHUNK_BYTES).map(Vec::from);
         let (tags, operands) = (read_column()?, read_column()?);
-        let text = String::from_utf8(read_column()?)
-            .map_err(|_| DecodeError::Invalid("text is not UTF-8"))?;
+        let text = decode_utf8(read_column()?)?;
 
         let mut sizes = Reader::new(&sizes);
         let mut ends = [0u32; 3];
@@ -712,11 +711,17 @@ impl FileBodies {
     /// Returns the body of a row of [`Chunk::decode_series`]. That of a message is empty.
     #[inline]
     pub fn get_body(&self, row_index: usize) -> Option<RunBody> {
-        let (start, end) = (
-            self.boundaries.get(row_index)?,
-            self.boundaries.get(row_index + 1)?,
-        );
-        Some(build_body(Some(self.columns.clone()), *start, *end))
+        let mut body = RunBody::default();
+        self.select_body(row_index, &mut body).map(|()| body)
+    }
+
+    /// Sets `body` to what [`Self::get_body`] returns. If it is of this chunk already, no reference count changes.
+    #[inline]
+    pub fn select_body(&self, row_index: usize, body: &mut RunBody) -> Option<()> {
+        let &[start, end] = self.boundaries.get(row_index..)?.first_chunk()?;
+        let columns = (body.columns.take()).filter(|columns| Arc::ptr_eq(columns, &self.columns));
+        *body = build_body(columns.or_else(|| Some(self.columns.clone())), start, end);
+        Some(())
     }
 
     /// Returns the heap size.

@@ -13,7 +13,8 @@
 use std::sync::Arc;
 
 use crate::binary::{
-    Reader, write_bytes, write_compressed, write_compressed_with_prefix, write_optional_str,
+    Reader, decode_utf8, write_bytes, write_compressed, write_compressed_with_prefix,
+    write_optional_str,
 };
 use crate::body::{Columns, read_text, write_length_code};
 use crate::limits::MAX_CHUNK_BYTES;
@@ -126,8 +127,7 @@ impl TranscriptColumns {
         let metadata = Self::decode_metadata(&mut reader)?;
         let lengths = reader.read_compressed(MAX_CHUNK_BYTES)?.into();
         let text = reader.read_compressed_with_prefix(get_prefix(code), MAX_CHUNK_BYTES)?;
-        let text = String::from_utf8(text.into())
-            .map_err(|_| DecodeError::Invalid("text is not UTF-8"))?;
+        let text = decode_utf8(text.into())?;
         Ok(Self {
             lengths,
             text,

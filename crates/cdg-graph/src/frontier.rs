@@ -112,8 +112,18 @@ impl From<DeltaId> for Frontier {
 }
 
 impl FromIterator<DeltaId> for Frontier {
+    #[inline]
     fn from_iter<I: IntoIterator<Item = DeltaId>>(ids: I) -> Self {
-        let mut ids: SmallVec<[_; 32]> = ids.into_iter().collect();
+        let mut remaining = ids.into_iter();
+        let Some(first) = remaining.next() else {
+            return Self::default();
+        };
+        let Some(second) = remaining.next() else {
+            return first.into();
+        };
+        let mut ids = SmallVec::<[_; 32]>::new();
+        ids.extend_from_slice(&[first, second]);
+        ids.extend(remaining);
         if !ids.is_sorted_by(|left, right| left < right) {
             ids.sort_unstable();
             ids.dedup();

@@ -1,5 +1,7 @@
 //! Text that is addressed by scalar index.
 
+use cdg_delta::binary::decode_utf8;
+
 /// Most ranges are at most this long, and a copy of fixed size does not branch on the length.
 const COPY_BYTES: usize = 32;
 const NON_ASCII: u8 = 0x80;
@@ -191,7 +193,7 @@ impl TextBuffer {
             end -= character.len_utf8();
             character.encode_utf8(&mut self.bytes[end..]);
         }
-        String::from_utf8(self.bytes).expect("every marker was replaced")
+        decode_utf8(self.bytes).expect("every marker was replaced")
     }
 }
 

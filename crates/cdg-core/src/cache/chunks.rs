@@ -259,14 +259,15 @@ impl ChunkCache {
         Ok((chunk, *run_index))
     }
 
-    /// Returns the first ID, the delta count and the body of the stored run that holds the splice `id`.
+    /// Returns the first ID and the delta count of the stored run that holds the splice `id`, and sets `body`.
     #[inline]
     pub fn find_splices(
         &mut self,
         source: &mut impl Source,
         id: DeltaId,
-    ) -> Result<(DeltaId, u32, RunBody)> {
-        if let Some(run) = self.splice_rows.find_splices(id) {
+        body: &mut RunBody,
+    ) -> Result<(DeltaId, u32)> {
+        if let Some(run) = self.splice_rows.find_splices(id, body) {
             return Ok(run);
         }
         let cursor = match self.find_cached_run(id, ChunkPart::Files) {
@@ -275,14 +276,16 @@ impl ChunkCache {
                 let chunk = source.read_chunk(id, false)?;
                 (self.splice_rows.open_chunk(&chunk, id))
                     .map_err(|cause| Error::CorruptChunk { delta: id, cause })?;
-                if let Some(run) = self.splice_rows.find_splices(id) {
+                if let Some(run) = self.splice_rows.find_splices(id, body) {
                     return Ok(run);
                 }
                 self.decode_chunk(&chunk, id, ChunkPart::Files)?
             }
         };
         let (chunk, run_index) = self.cursor.insert(cursor);
-        Ok(chunk.get_body(*run_index))
+        let (id, count);
+        (id, count, *body) = chunk.get_body(*run_index);
+        Ok((id, count))
     }
 
     #[inline]

@@ -149,21 +149,43 @@ impl<S: Source> Loader<S> {
     }
 
     /// Returns the splices from `id` on that are in its stored run and before `end_sequence`.
-    #[inline]
     pub fn load_splices(
         &mut self,
         index: &Index,
         id: DeltaId,
         end_sequence: u32,
     ) -> Result<SpliceRun> {
-        let (stored_id, stored_count, body) = self.chunks.find_splices(&mut self.source, id)?;
-        let mut body = redact_body(index, stored_id, stored_count, &body).unwrap_or(body);
+        let mut run = SpliceRun {
+            id,
+            count: 0,
+            body: RunBody::default(),
+        };
+        self.load_splices_into(index, id, end_sequence, &mut run)
+            .map(|()| run)
+    }
+
+    /// As [`Self::load_splices`]. Reusing `run` avoids two atomic operations, each of which waits for all
+    /// earlier stores.
+    #[inline]
+    pub fn load_splices_into(
+        &mut self,
+        index: &Index,
+        id: DeltaId,
+        end_sequence: u32,
+        run: &mut SpliceRun,
+    ) -> Result<()> {
+        let body = &mut run.body;
+        let (stored_id, stored_count) = self.chunks.find_splices(&mut self.source, id, body)?;
+        if let Some(redacted) = redact_body(index, stored_id, stored_count, body) {
+            *body = redacted;
+        }
         let count = end_sequence.min(stored_id.sequence + stored_count) - id.sequence;
         if count < stored_count {
             let parts = body.split_splices([id.sequence - stored_id.sequence, count]);
-            body = parts.last().unwrap_or_default();
+            *body = parts.last().unwrap_or_default();
         }
-        Ok(SpliceRun { id, count, body })
+        (run.id, run.count) = (id, count);
+        Ok(())
     }
 
     /// Calls `visit` with runs that have `part`, which is not `Files`, and

@@ -23,12 +23,15 @@ pub(super) struct SpliceRowCache {
     unused_rows: LruMap<u64, Vec<SpliceRow>>,
     /// The chunk that is being replayed.
     current: Option<(Vec<SpliceRow>, FileBodies)>,
+    /// The index after the row that was found last. Most lookups are sequential.
+    next_index: usize,
 }
 
-fn find_row(rows: &[SpliceRow], delta: DeltaId) -> Option<SpliceRow> {
-    let row = *rows[..rows.partition_point(|row| row.id <= delta)].last()?;
+fn find_row_index(rows: &[SpliceRow], delta: DeltaId) -> Option<usize> {
+    let index = (rows.partition_point(|row| row.id <= delta)).checked_sub(1)?;
+    let row = rows[index];
     (row.id.actor == delta.actor && delta.sequence - row.id.sequence < row.delta_count)
-        .then_some(row)
+        .then_some(index)
 }
 
 impl SpliceRowCache {
@@ -57,19 +60,24 @@ impl SpliceRowCache {
     pub fn open_chunk(&mut self, chunk: &Chunk, delta: DeltaId) -> Result<(), DecodeError> {
         self.current = None;
         if let Some(rows) = self.unused_rows.remove(chunk.get_fingerprint())
-            && find_row(&rows, delta).is_some()
+            && find_row_index(&rows, delta).is_some()
         {
             self.current = Some((rows, chunk.decode_file_bodies()?));
         }
         Ok(())
     }
 
-    /// Returns the first ID, the delta count and the body of the current chunk's run that has `delta`.
+    /// Returns the first ID and the delta count of the current chunk's run that has `delta`, and sets `body`.
     #[inline]
-    pub fn find_splices(&self, delta: DeltaId) -> Option<(DeltaId, u32, RunBody)> {
+    pub fn find_splices(&mut self, delta: DeltaId, body: &mut RunBody) -> Option<(DeltaId, u32)> {
         let (rows, bodies) = self.current.as_ref()?;
-        let row = find_row(rows, delta)?;
-        let body = bodies.get_body(row.row_index as usize)?;
-        Some((row.id, row.delta_count, body))
+        let index = match rows.get(self.next_index) {
+            Some(row) if row.id == delta => self.next_index,
+            _ => find_row_index(rows, delta)?,
+        };
+        let row = rows[index];
+        self.next_index = index + 1;
+        bodies.select_body(row.row_index as usize, body)?;
+        Some((row.id, row.delta_count))
     }
 }

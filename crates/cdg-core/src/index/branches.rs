@@ -96,7 +96,11 @@ impl Branches {
         (id, count): (DeltaId, u32),
         parents: Option<&[DeltaId]>,
     ) {
-        let branch = self.branches.entry(name.clone()).or_default();
+        // An entry would clone `name` in every call.
+        let branch = match self.branches.get_mut(name) {
+            Some(branch) => branch,
+            None => self.branches.entry(name.clone()).or_default(),
+        };
         branch.has_foreign_parent |= parents.is_none();
         for &parent in parents.unwrap_or_default() {
             if parent.actor != id.actor {
