@@ -5,7 +5,6 @@ mod chunks;
 mod external_id_lookup;
 mod external_ids;
 mod history_limit;
-mod idle_preparation;
 mod index_pages;
 mod loader;
 mod lru;

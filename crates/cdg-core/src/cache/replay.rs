@@ -4,14 +4,15 @@
 //! memory budget by their decoded size. A file that exceeds it is merged early, and its pieces and
 //! text move to its snapshot.
 
-use cdg_delta::FileId;
+use cdg_delta::{FileId, RunBody};
 use cdg_graph::{Clock, DeltaId};
+use cdg_text::SpliceRun;
 use rustc_hash::FxHashMap;
 
 use super::snapshot_names::SnapshotNames;
 use super::weave_cache::{CachedWeave, LaterRuns, MissingRun};
 use crate::index::{Index, RunKind, RunNumber};
-use crate::{Document, Result, Source};
+use crate::{Document, MAIN_BRANCH, Result, Source};
 
 /// Replaying this much inserted text costs about as much as replaying one more delta.
 const BYTES_PER_REPLAY_UNIT: usize = 256;
@@ -135,6 +136,11 @@ impl<S: Source> Document<S> {
             .get_replay_budget()
             .saturating_sub(used_bytes)
             .max(options.get_step_bytes());
+        let mut run = SpliceRun {
+            id: runs[0].id,
+            count: 0,
+            body: RunBody::default(),
+        };
         for MissingRun {
             weave_index,
             mut id,
@@ -151,7 +157,8 @@ impl<S: Source> Document<S> {
             }
             while id.sequence < end_sequence {
                 let cached = &mut weaves[weave_index as usize];
-                let run = self.loader.load_splices(&self.index, id, end_sequence)?;
+                self.loader
+                    .load_splices_into(&self.index, id, end_sequence, &mut run)?;
                 let (character_count, byte_count) = (
                     cached.weave.get_character_count(),
                     run.body.get_byte_count(),
@@ -232,12 +239,9 @@ impl<S: Source> Document<S> {
             return Ok(false);
         }
         if cost < MIN_STEP_COST.min(self.options.snapshot_interval.max(1)) {
-            // Without a view, the merge needs the memory that earlier files would take.
-            return Ok(self.prepare_tree()
-                || match self.is_head_view_expected() {
-                    true => self.prepare_earlier_files()?,
-                    false => self.resolve_next_file(),
-                });
+            return Ok(
+                self.prepare_tree() || !self.is_head_view_expected() && self.resolve_next_file()
+            );
         }
         self.weaves.is_tree_stale = true;
         self.next_unprepared_run = end;
@@ -259,8 +263,21 @@ impl<S: Source> Document<S> {
         Ok(true)
     }
 
+    /// Moves the tree to the head of `main`, unless no runs were prepared since the last call.
+    fn prepare_tree(&mut self) -> bool {
+        let is_stale = std::mem::take(&mut self.weaves.is_tree_stale);
+        if is_stale {
+            // A manifest may not have arrived yet.
+            (self
+                .get_head(MAIN_BRANCH)
+                .and_then(|head| self.check_out(&head)))
+            .ok();
+        }
+        is_stale
+    }
+
     /// Adds to `weaves` the runs before `end` that they lack. After an error they must be dropped.
-    pub(super) fn queue_prepared_runs(
+    fn queue_prepared_runs(
         &mut self,
         weaves: &mut [Box<CachedWeave>],
         end: RunNumber,

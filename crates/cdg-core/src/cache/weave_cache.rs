@@ -19,8 +19,6 @@ pub(crate) struct WeaveCache {
     pub(super) others: LruMap<FileId, Box<CachedWeave>>,
     /// Whether runs were prepared since the tree last moved to the head.
     pub(super) is_tree_stale: bool,
-    /// The index of the first file record that the preparation of earlier files has not examined.
-    pub(super) next_earlier_file: usize,
 }
 
 impl WeaveCache {
@@ -33,10 +31,6 @@ impl WeaveCache {
             .values()
             .chain(self.others.values())
             .map(|cached| &**cached)
-    }
-
-    pub fn contains(&self, file: FileId) -> bool {
-        self.pending.contains(file) || self.others.contains(file)
     }
 
     pub fn remove(&mut self, file: FileId) -> Option<Box<CachedWeave>> {

@@ -218,6 +218,11 @@ impl<S: Source> Document<S> {
         &mut self,
         version: &[DeltaId],
     ) -> Result<(StateHash, StateHash)> {
+        // The cache keeps merged files until they have snapshots, and a hash would add its own memory to
+        // theirs. A full or read-only disk must not fail the query.
+        if self.options.reads_snapshots {
+            self.save_snapshots().ok();
+        }
         let message_sum = self.compute_message_sum(version)?;
         Ok(self.hash_records(version, [0, message_sum])?.into())
     }
