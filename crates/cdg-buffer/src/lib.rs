@@ -4,6 +4,9 @@
 //! mapping of that file, whose pages the kernel can evict. The source is never mapped itself, because
 //! another process could change or truncate it.
 
+#[cfg(feature = "mimalloc")]
+pub mod allocator;
+
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
 use std::path::PathBuf;

@@ -9,6 +9,7 @@ mod worktree;
 use std::io::Write;
 use std::process::ExitCode;
 
+use cdg_buffer::allocator::{REPLICA_PURGE_DELAY, set_purge_delay};
 use cdg_worktree::retry_after_revocation;
 use clap::{CommandFactory, Parser};
 
@@ -61,6 +62,8 @@ fn report_error(error: &anyhow::Error) {
 }
 
 fn main() -> ExitCode {
+    // SAFETY: no other thread runs yet.
+    unsafe { set_purge_delay(REPLICA_PURGE_DELAY) };
     // `print!` panics when its write fails.
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

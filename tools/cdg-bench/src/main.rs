@@ -38,6 +38,7 @@ mod workload;
 
 use std::process::ExitCode;
 
+use cdg_buffer::allocator::{REPLICA_PURGE_DELAY, set_purge_delay};
 use clap::Parser;
 
 #[global_allocator]
@@ -102,6 +103,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // SAFETY: no other thread runs yet.
+    unsafe { set_purge_delay(REPLICA_PURGE_DELAY) };
     let result = match Command::parse() {
         Command::Replay(arguments) => replay::run_command(&arguments),
         Command::Merge(arguments) => merge::run_command(&arguments),

@@ -1,10 +1,8 @@
 //! The allocator settings of a node process.
 
-use libmimalloc_sys::{mi_option_set, mi_option_t};
+use std::time::Duration;
 
-/// `mi_option_purge_delay`, for which the bindings have no constant.
-const PURGE_DELAY_OPTION: mi_option_t = 15;
-const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
+const PURGE_DELAY: Duration = Duration::from_secs(60);
 
 /// The total size of the freed large buffers that a node keeps for reuse.
 const BUFFER_POOL_BYTES: usize = 64 << 20;
@@ -24,11 +22,11 @@ pub fn start_buffer_pool() -> std::io::Result<()> {
     Ok(())
 }
 
-/// Keeps freed memory for the next memtable. By default it returns to the kernel after a second,
-/// and the node thread then stalls on page faults after every flush. See `journal/fleet.md`.
+/// Keeps freed memory for the next memtable. Otherwise the node thread stalls
+/// on page faults after every flush. See `journal/fleet.md`.
 pub fn delay_memory_release() {
-    // SAFETY: the call stores an integer, and no other thread runs yet.
-    unsafe { mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
+    // SAFETY: no other thread runs yet.
+    unsafe { cdg_buffer::allocator::set_purge_delay(PURGE_DELAY) };
 }
 
 /// The first access to a huge page can stall the node thread for several milliseconds, and with it
@@ -46,16 +44,4 @@ pub fn disable_huge_pages() {
             unused,
         )
     };
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn option_number_has_the_default_of_the_purge_delay() {
-        // SAFETY: no test sets an option.
-        let delay_ms = unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) };
-        assert_eq!(delay_ms, 1000);
-    }
 }

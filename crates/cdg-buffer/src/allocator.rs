@@ -1,0 +1,34 @@
+//! The settings of mimalloc, for the programs that use it as their global allocator.
+
+use std::time::Duration;
+
+use libmimalloc_sys::{mi_option_set, mi_option_t};
+
+/// `mi_option_purge_delay`, for which the bindings have no constant.
+const PURGE_DELAY_OPTION: mi_option_t = 15;
+
+/// The purge delay of a replica. It outlasts a large download, which would otherwise fault 70 MiB in
+/// twice. See `journal/replica-page-faults.md`.
+pub const REPLICA_PURGE_DELAY: Duration = Duration::from_secs(10);
+
+/// Keeps freed memory for `delay` before it returns to the kernel. The default is one second.
+///
+/// # Safety
+///
+/// No other thread may be running.
+pub unsafe fn set_purge_delay(delay: Duration) {
+    // SAFETY: the call stores an integer, which no other thread reads meanwhile.
+    unsafe { mi_option_set(PURGE_DELAY_OPTION, delay.as_millis() as std::ffi::c_long) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn option_number_has_the_default_of_the_purge_delay() {
+        // SAFETY: no test sets an option.
+        let delay_ms = unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) };
+        assert_eq!(delay_ms, 1000);
+    }
+}
