@@ -26,6 +26,7 @@
 mod checkpoint;
 mod error;
 mod head_view_slot;
+mod heap_prefault;
 pub mod holds;
 mod login;
 mod maintenance;
@@ -34,6 +35,7 @@ mod parent_message;
 mod replica;
 mod store;
 pub mod sync;
+mod thread_priority;
 mod verify;
 
 pub use cdg_core::ErrorKind;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use cdg_core::Options;
 
 use crate::sync::StateHashReport;
+use crate::thread_priority::lower_thread_priority;
 use crate::{Error, LeaseKind, Replica, Store};
 
 /// The author of replicas that never write.
@@ -106,13 +107,4 @@ fn save_requested_snapshots(
         Ok(pool) => pool.install(|| merge_files(core_count > 1)),
         Err(_) => merge_files(false),
     }
-}
-
-pub(super) fn lower_thread_priority() {
-    // Only on Linux does this leave the process's other threads unchanged.
-    #[cfg(target_os = "linux")]
-    // SAFETY: `nice` takes no pointer.
-    unsafe {
-        libc::nice(10)
-    };
 }

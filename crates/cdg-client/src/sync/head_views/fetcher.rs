@@ -16,6 +16,7 @@ use super::protocol::{
 };
 use crate::Store;
 use crate::head_view_slot::HeadViewSlot;
+use crate::heap_prefault::start_heap_prefault;
 use crate::sync::{ServerConfig, SyncError};
 
 /// Fewer new deltas are live edits, which neither extend a catch-up nor outdate a view.
@@ -69,6 +70,8 @@ pub(super) struct Fetcher {
     store: SharedStore,
     slot: Arc<HeadViewSlot>,
     catch_up: CatchUp,
+    /// Only a replica with a backlog waits for uploads, and it prefaults its heap once.
+    should_prefault: bool,
     /// The store's deltas, counting acknowledged ones twice, when they last grew by much.
     progress: (Instant, u64),
 }
@@ -86,6 +89,7 @@ impl Fetcher {
             store: shared_store,
             slot: store.get_head_view_slot().clone(),
             catch_up,
+            should_prefault: catch_up.unacknowledged_count > 0,
             progress: (Instant::now(), 0),
         }
     }
@@ -160,6 +164,9 @@ impl Fetcher {
                 break;
             }
             self.slot.set_view_expected(has_mergers);
+            if has_mergers && std::mem::take(&mut self.should_prefault) {
+                start_heap_prefault();
+            }
             let delay = start_due_requests(&mut nodes, &agreement, &sender);
             let (index, result) = match events.recv_timeout(delay) {
                 Ok(Event::Answered(index, result)) => (index, result),
