@@ -23,6 +23,9 @@ use crate::error::Result;
 use crate::git_records::IMPORT_AUTHOR;
 use cdg_client::holds::parse_held_branch;
 
+/// A file that this many switches have not replaced is recorded as a new one.
+const MAX_SWITCHED_COUNT: usize = 4;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BranchState {
     /// `None` until the directory has joined the thread.
@@ -40,6 +43,9 @@ pub struct BranchState {
     /// The nonce of the spool entry of the last change of git branch.
     switch_nonce: Option<i64>,
     departure: Option<Departure>,
+    /// The branches that `cdg switch` has left, and whose files may still be on disk. The latest is last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    switched_branches: Vec<String>,
 }
 
 /// Where the directory was when it left a git branch.
@@ -372,6 +378,13 @@ impl Recorder<'_> {
         if self.state.branches.list_deferred_paths().next().is_some() {
             self.create_deferred_branch()?;
         }
+        let (current, branches) = (self.replica.get_branch(), &mut self.state.branches);
+        branches.switched_branches.retain(|name| name != current);
+        if !branches.is_deferred() {
+            branches.switched_branches.push(current.to_owned());
+        }
+        let excess_count = (branches.switched_branches.len()).saturating_sub(MAX_SWITCHED_COUNT);
+        branches.switched_branches.drain(..excess_count);
         self.state.overlays.release();
         for path in self.list_outdated_paths(&head)? {
             let base = self.state.get_base(&path).clone();
@@ -388,6 +401,39 @@ impl Recorder<'_> {
             branches.departure,
         ) = (None, None, None);
         self.join_branch(branch, head, false)
+    }
+
+    /// Calls `record` on the branch that has `base`, which is the version of the files at `paths`.
+    ///
+    /// Invariant: a save is recorded on the branch whose file it has changed. That is not the current one
+    /// if `cdg switch` has yet to replace the file, as for a save just before the switch.
+    pub(super) fn record_on_branch<T>(
+        &mut self,
+        base: Frontier,
+        paths: &[&str],
+        record: impl FnOnce(&mut Self, Frontier) -> Result<T>,
+    ) -> Result<T> {
+        if self.restrict_to_branch(base.clone())? == base {
+            return record(self, base);
+        }
+        let document = self.replica.get_document();
+        let has_base = |name: &&String| {
+            let head = document.get_head(name);
+            head.is_ok_and(|head| document.contains_version(&head, &base).unwrap_or(false))
+        };
+        let names = self.state.branches.switched_branches.iter();
+        let Some(branch) = names.rev().find(has_base).cloned() else {
+            return record(self, Frontier::default());
+        };
+        for path in paths {
+            let message = format!(
+                "{path} was saved before `cdg switch` had replaced it, so that change is on branch {branch}"
+            );
+            self.capture.get_database().add_warning(&message, 1)?;
+        }
+        self.replica.switch_branch(&branch)?;
+        let result = record(self, base);
+        self.select_branch().and(result)
     }
 
     /// Returns `base`, or the empty version if the directory has left the branch of `base`. An edit

@@ -104,11 +104,23 @@ impl Recorder<'_> {
             self.index_removals(&origin.create_group(&shown, time_ms), &updates)?;
         }
         for (path_base, changes) in groups {
-            let (kind, base) = match path_base {
-                Some(base) => (BaseKind::Paths, self.restrict_to_branch(base)?),
-                None => (BaseKind::Directory, self.state.base.clone()),
+            let record = |recorder: &mut Self, kind, base| {
+                recorder.record_group(kind, base, &changes, origin, time_ms)
             };
-            if !self.record_group(kind, base, &changes, origin, time_ms)? {
+            let is_recorded = match path_base {
+                None => record(self, BaseKind::Directory, self.state.base.clone())?,
+                Some(base) if is_git => {
+                    let base = self.restrict_to_branch(base)?;
+                    record(self, BaseKind::Paths, base)?
+                }
+                Some(base) => {
+                    let paths = Vec::from_iter(changes.iter().map(|change| &*change.path));
+                    self.record_on_branch(base, &paths, |recorder, base| {
+                        record(recorder, BaseKind::Paths, base)
+                    })?
+                }
+            };
+            if !is_recorded {
                 return Ok(false);
             }
         }

@@ -138,7 +138,6 @@ impl Recorder<'_> {
         {
             return Ok(());
         }
-        let base = self.restrict_to_branch(base)?;
         let change = FileChange {
             path: swap.path.clone(),
             content: Some(content),
@@ -146,13 +145,10 @@ impl Recorder<'_> {
         let changes = self.mask_quarantined_text(vec![change], &ProvenMoves::new(), false)?;
         let attribution = self.create_attribution(get_time_ms());
         let origin = Origin::Disk(&DiskChanges::new(&attribution));
-        self.record_group(
-            BaseKind::Displaced(swap.id),
-            base,
-            &changes,
-            &origin,
-            get_time_ms(),
-        )
+        self.record_on_branch(base, &[&swap.path], |recorder, base| {
+            let kind = BaseKind::Displaced(swap.id);
+            recorder.record_group(kind, base, &changes, &origin, get_time_ms())
+        })
         .map(drop)
     }
 

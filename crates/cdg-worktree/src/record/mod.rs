@@ -310,18 +310,18 @@ impl<'a> Recorder<'a> {
         let layout = self.capture.get_layout();
         let mut state = self.state.clone();
         let recorded = DeltaLists::new(self.replica.get_store(), layout, &state);
-        let (value, _) = self.replica.write_batch_at(
-            Some(&self.state.base),
-            time_ms,
-            |transaction, batch| {
+        // A save may be recorded on another branch than that of the base.
+        let branch = (self.state.branches.current.as_deref()).unwrap_or(self.replica.get_branch());
+        let (value, _) = self.replica.use_branch(&branch.to_owned(), |replica| {
+            replica.write_batch_at(Some(&self.state.base), time_ms, |transaction, batch| {
                 let value = build(transaction, &mut state)?;
                 // Without its messages, the list of an actor's deltas would have a range for each edit.
                 recorded.add_recorded_writes(transaction, &Default::default(), batch)?;
                 state.base = transaction.get_version().clone();
                 state.add_to_batch(layout, batch);
                 Ok::<_, crate::Error>(value)
-            },
-        )?;
+            })
+        })?;
         self.state = state;
         Ok(value)
     }

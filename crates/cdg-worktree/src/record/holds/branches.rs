@@ -235,6 +235,8 @@ impl Recorder<'_> {
             branch: self.generate_held_branch(),
             paths: if is_shown { paths } else { BTreeSet::new() },
             is_copied: reason == Reason::Copy,
+            is_hidden: (self.state.branches.current.as_deref())
+                .is_some_and(|current| current != self.replica.get_branch()),
             ..ShownHold::default()
         };
         let (name, state) = (hold.branch.clone(), &self.state);
