@@ -28,12 +28,25 @@ Every step was already safe against a crash. Revoking a lease is a crash of its 
 
 A released lease has no heartbeat. Otherwise a waiter would take the old time of the last holder for that of one which has just locked the file.
 
+## Deleting and replacing a store
+
+Pruning and the collection of blobs rename a whole store, under an exclusive lock that [every open waited for](bugs/paused_prune_blocks_commands.md).
+
+| Option | Result |
+| --- | --- |
+| A generation in each store's path | Not built. Programs open stores by path, and each thread's store names its blob store. |
+| Test for users with `F_OFD_GETLK`, and never lock exclusively | Not built. Earlier releases use `flock`, and each open would have to look for a pending rename. |
+| Resolve the rename's path through a removable directory | Not built. The kernel resolves a path before it locks the parents, so the removal could still come too late. |
+| **A second lock for opens, and a rename that needs a pending directory** | Built. An open that finds no exclusive lock costs two more `stat` calls. |
+
+Those two calls also fix an older race: an open that had waited for a replaced blob store kept the lock of the deleted directory, and so was not seen by the next collection.
+
 ## Limits
 
 - A small state file, such as a directory's current thread, is checked only just before its rename. A holder that is paused between those two system calls still makes that one write. The same holds for a checkout's rename if the state is on another file system than the files.
 - A `cdg merge` that is revoked between its two commits does not print its conflicts in full. `cdg conflicts` has them.
 - A program of an earlier release sends no heartbeat and has no fence, so it must not keep running after an upgrade.
-- [Pruning and the migration from 0.1](bugs/paused_prune_blocks_commands.md) keep plain locks.
+- On a disk that has no space for a directory, an open waits for a process that is paused while it deletes that thread.
 
 ## Measured
 

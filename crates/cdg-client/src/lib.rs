@@ -50,8 +50,8 @@ pub use parent_message::{InvalidParentMessage, PARENT_MESSAGE_VARIABLE, find_par
 pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};
 pub use store::{
     ActorState, Batch, Commit, Counts, ErasedDigest, FRAGMENT_BYTES, Fence, Lease, LeaseKind,
-    Listener, NewChunks, RequestKey, SpaceCheck, Store, StoreError, Upload, find_digest_matches,
-    register_vfs,
+    Listener, NewChunks, PENDING_PREFIX, RequestKey, Retirement, SpaceCheck, Store, StoreError,
+    Upload, find_digest_matches, register_vfs, revoke_retirement,
 };
 pub use verify::{VerifyReport, verify_store};
 

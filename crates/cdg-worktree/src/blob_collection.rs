@@ -8,11 +8,12 @@ pub(crate) mod discarded;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use cdg_client::Store;
+use cdg_client::{PENDING_PREFIX, Store};
 use rustix::fs::RenameFlags;
 
+use self::discarded::{generate_pending_path, remove_discarded_directories};
 use crate::disk::handle::{Fingerprint, Metadata};
 use crate::error::{IoContext, Result};
 use crate::layout::{Layout, acquire_setup_lease};
@@ -22,6 +23,19 @@ use crate::threads::{LocalThread, list_blob_directories};
 
 const REQUEST_FILE_NAME: &str = "unused-blobs";
 const STAGING_DIRECTORY_NAME: &str = "blobs.new";
+
+pub(crate) type Fingerprints = BTreeMap<PathBuf, Option<Fingerprint>>;
+
+/// The result changes with each commit to the store in `directory`.
+pub(crate) fn read_store_fingerprints(directory: &Path) -> Result<Fingerprints> {
+    let mut names = list_names(directory)?;
+    names.retain(|name| !name.starts_with(PENDING_PREFIX));
+    Ok(Fingerprints::from_iter(names.iter().map(|name| {
+        let path = directory.join(name);
+        let metadata = Metadata::read(&path).ok();
+        (path, metadata.map(|metadata| metadata.get_fingerprint()))
+    })))
+}
 
 impl Layout {
     /// This file exists from the deletion of a thread until its blobs have been collected.
@@ -38,7 +52,7 @@ impl Layout {
         let request = File::open(&request_path)
             .ok()
             .filter(|file| file.try_lock().is_ok() && request_path.exists());
-        if request.is_none() || self.try_lock_stores()?.is_none() {
+        if request.is_none() || self.has_open_store()? {
             return Ok(());
         }
         for name in list_blob_directories(directory)? {
@@ -64,24 +78,46 @@ impl Layout {
             }
         }
         Store::open_existing(&directory.join(name))?.copy_blobs(&ids, &staging_directory)?;
-        let setup_lock = acquire_setup_lease(directory)?;
-        let locks = self.try_lock_stores()?;
-        let is_unchanged = locks.is_some() && self.read_log_fingerprints()? == fingerprints;
-        if is_unchanged {
-            Store::copy_erased_digests(&directory.join(name), &staging_directory)?;
-            let exchange = |parent: File| {
-                rename_with_flags(&parent, STAGING_DIRECTORY_NAME, name, RenameFlags::EXCHANGE)?;
-                parent.sync_all()
-            };
-            // A file system without an atomic exchange gets one attempt for each request.
-            File::open(directory)
-                .and_then(exchange)
-                .inspect_err(|_| drop(fs::remove_file(self.get_collection_request_path())))
-                .add_context("install", &staging_directory)?;
+        let pending_directory = generate_pending_path(directory);
+        fs::rename(&staging_directory, &pending_directory)
+            .add_context("rename", &staging_directory)?;
+        let result = match self.install_blob_store(name, &pending_directory, &fingerprints) {
+            // Another process has opened a store, and so revoked the replacement.
+            Err(_) if !pending_directory.exists() => Ok(false),
+            result => result,
+        };
+        remove_discarded_directories(directory).and(result)
+    }
+
+    /// Exchanges the blob store `name` with `pending_directory`, if the stores still have `fingerprints`.
+    fn install_blob_store(
+        &self,
+        name: &str,
+        pending_directory: &Path,
+        fingerprints: &Fingerprints,
+    ) -> Result<bool> {
+        let directory = self.get_repository_directory();
+        let _lease = acquire_setup_lease(directory)?;
+        // Each open store of a thread has its blob store open.
+        let retirement = Store::begin_retirement(&directory.join(name), pending_directory)?;
+        if retirement.is_none() || self.read_log_fingerprints()? != *fingerprints {
+            return Ok(false);
         }
-        drop((locks, setup_lock));
-        fs::remove_dir_all(&staging_directory).add_context("remove", &staging_directory)?;
-        Ok(is_unchanged)
+        Store::copy_erased_digests(&directory.join(name), pending_directory)?;
+        let exchange = |parent: File| {
+            let pending_name = pending_directory.file_name().unwrap_or_default();
+            let pending_name = pending_name.to_string_lossy();
+            rename_with_flags(&parent, &pending_name, name, RenameFlags::EXCHANGE)?;
+            parent.sync_all()
+        };
+        let result = File::open(directory).and_then(exchange);
+        // A file system without an atomic exchange gets one attempt for each request.
+        if result.is_err() && pending_directory.exists() {
+            fs::remove_file(self.get_collection_request_path()).ok();
+        }
+        result
+            .add_context("install", pending_directory)
+            .map(|()| true)
     }
 
     fn list_store_directories(&self) -> Result<Vec<PathBuf>> {
@@ -99,29 +135,14 @@ impl Layout {
         Ok(directories)
     }
 
-    /// Keeps all stores from being opened. Returns `None` if one is open.
-    fn try_lock_stores(&self) -> Result<Option<Vec<File>>> {
-        let try_lock = |path| File::open(path).ok().filter(|file| file.try_lock().is_ok());
-        Ok(self
-            .list_store_directories()?
-            .into_iter()
-            .map(try_lock)
-            .collect())
+    fn has_open_store(&self) -> Result<bool> {
+        Ok((self.list_store_directories()?.iter()).any(|directory| Store::is_in_use(directory)))
     }
 
-    /// The result changes with each commit to a store.
-    fn read_log_fingerprints(&self) -> Result<BTreeMap<PathBuf, Option<Fingerprint>>> {
-        let mut fingerprints = BTreeMap::new();
+    fn read_log_fingerprints(&self) -> Result<Fingerprints> {
+        let mut fingerprints = Fingerprints::new();
         for directory in self.list_store_directories()? {
-            for path in list_names(&directory)?
-                .iter()
-                .map(|name| directory.join(name))
-            {
-                let fingerprint = Metadata::read(&path)
-                    .ok()
-                    .map(|metadata| metadata.get_fingerprint());
-                fingerprints.insert(path, fingerprint);
-            }
+            fingerprints.append(&mut read_store_fingerprints(&directory)?);
         }
         Ok(fingerprints)
     }

@@ -31,7 +31,7 @@ use crate::layout::{
     Directory, GIT_STATE_DIRECTORY_NAME, Layout, MEMBERSHIP_FILE_NAME, Membership,
     acquire_setup_lease, get_repository_directory, list_pointer_directories, resolve_path,
 };
-use crate::locks::{Lease, lock_file};
+use crate::locks::{Lease, lock_file_shared, retry_after_revocation};
 use crate::state_files::{create_private_directory, list_names};
 use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
 
@@ -109,6 +109,14 @@ impl Config {
 /// If `root` has format 1 state, migrates it together with the repository's git worktrees.
 /// Returns whether it has. State on a read-only file system stays as it is.
 pub fn migrate_directory(root: &Path) -> Result<bool> {
+    let mut was_revoked = false;
+    retry_after_revocation(|| {
+        let is_repeated = std::mem::replace(&mut was_revoked, true);
+        Ok(migrate_pointer_directories(root)? || is_repeated)
+    })
+}
+
+fn migrate_pointer_directories(root: &Path) -> Result<bool> {
     let mut has_migrated = false;
     for state_directory in list_pointer_directories(root) {
         let Some(config) = Config::read(&state_directory)? else {
@@ -121,17 +129,15 @@ pub fn migrate_directory(root: &Path) -> Result<bool> {
                 repository: repository_directory,
             });
         }
-        let _lease = match acquire_setup_lease(&repository_directory) {
+        let lease = match acquire_setup_lease(&repository_directory) {
             Err(Error::Io { source, .. }) if source.kind() == ErrorKind::ReadOnlyFilesystem => {
                 return Ok(false);
             }
             result => result?,
         };
-        // Nothing fences its renames, so another migration waits for a paused one.
-        let _migration_lock = lock_file(&repository_directory.join("migration.lock"))?;
         write_json_file(&repository_directory.join(PENDING_FILE_NAME), &true)?;
-        migrate_worktrees(&repository_directory)?;
-        migrate_root(root)?;
+        let result = migrate_worktrees(&repository_directory).and_then(|()| migrate_root(root));
+        lease.check().and(result)?;
         has_migrated = true;
     }
     if !has_migrated && Repository::open(root).is_some() && Directory::find(root)?.is_none() {
@@ -335,9 +341,18 @@ fn migrate_state(root: &Path, state_directory: &Path, parent: Option<&Directory>
     }
     // A format 1 watcher finishes its step, and exits when it reads the refusal.
     let _locks = [
-        lock_file(&state_directory.join("record.lock"))?,
-        lock_file(&state_directory.join("scan.lock"))?,
+        lock_file_shared(&state_directory.join("record.lock"))?,
+        lock_file_shared(&state_directory.join("scan.lock"))?,
     ];
+    retry_after_revocation(|| {
+        let lease = Lease::acquire(&state_directory.join("migration.lease"))?;
+        let result = move_state(root, state_directory, parent);
+        lease.check().and(result)
+    })
+}
+
+/// If this continues after its lease was revoked, its writes check that, and its renames have no source.
+fn move_state(root: &Path, state_directory: &Path, parent: Option<&Directory>) -> Result<()> {
     // Another process may have migrated it while this one waited.
     let Some(current) = Config::read(state_directory)? else {
         return Ok(());

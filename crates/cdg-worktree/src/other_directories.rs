@@ -6,7 +6,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use cdg_client::Store;
 
-use crate::blob_collection::discarded::{discard_directory, remove_discarded_directories};
+use crate::blob_collection::discarded::{
+    discard_directory, discard_thread, remove_discarded_directories,
+};
+use crate::blob_collection::read_store_fingerprints;
 use crate::capture::Capture;
 use crate::capture::spool::Observation;
 use crate::disk::index::DirectoryRecord;
@@ -168,7 +171,7 @@ impl Layout {
         {
             return Ok(false);
         }
-        let mut directories = vec![thread.get_directory()];
+        let mut directories = Vec::new();
         for ListedLayout { layout, .. } in &members {
             let current = layout.directory.load_layout(layout.get_state_directory())?;
             if current.as_ref() == Some(layout) {
@@ -178,20 +181,21 @@ impl Layout {
                 directories.push(layout.get_thread_directory());
             }
         }
-        let store = thread.open_store()?;
-        if !store.try_lock_exclusively()? || is_needed(&store)? {
+        let fingerprints = read_store_fingerprints(&thread.get_store_directory())?;
+        if is_needed(&thread.open_store()?)? || Store::is_in_use(&thread.get_store_directory()) {
             return Ok(false);
         }
-        // From here on, the store's lock keeps others from using the thread.
         lease.check()?;
         let reservation = thread.reserve_name();
         let request_path = self.get_collection_request_path();
         File::create(&request_path).add_context("create", &request_path)?;
-        // After the first rename, an interrupted deletion cannot leave a partial store in use.
+        // After this step, an interrupted deletion cannot leave a partial store in use.
+        if !discard_thread(thread, &fingerprints)? {
+            return Ok(false);
+        }
         for directory in directories {
             discard_directory(repository_directory, &directory)?;
         }
-        drop(store);
         remove_discarded_directories(repository_directory)?;
         // A full disk has space only now.
         reservation.or_else(|_| thread.reserve_name())?;

@@ -221,7 +221,8 @@ impl Store {
             if !source.try_exists()? {
                 return Ok(());
             }
-            fs::create_dir_all(&target)?;
+            // Its parent is not created again, since that may be a revoked pending directory.
+            fs::create_dir(&target)?;
             for entry in fs::read_dir(&source)? {
                 let name = entry?.file_name();
                 fs::copy(source.join(&name), target.join(&name))?;

@@ -15,6 +15,7 @@ use super::disk::{Disk, LinkState};
 use super::error::{IoContext, Result, StoreError};
 use super::log_file::{LogFile, create_log_file, find_last_generation, remove_old_log_files};
 use super::state::{Edit, State};
+use super::usage_lock::UsageLock;
 use super::watermark::Watermark;
 
 /// A writer that finds a fence polls this often for the next generation, and then creates it.
@@ -34,9 +35,8 @@ pub(super) struct Log {
     required_number: AtomicU64,
     /// A descriptor reports a write error only once, so one thread at a time flushes.
     durability: Mutex<Durability>,
-    /// A shared lock of the directory. Shared blobs are not collected, and the store is not pruned,
-    /// while any process holds one.
-    usage_lock: Option<std::fs::File>,
+    /// Shared blobs are not collected, and the store is not pruned, while any process holds one.
+    _usage_lock: Option<UsageLock>,
 }
 
 #[derive(Default)]
@@ -51,22 +51,10 @@ pub(super) struct Appended {
     pub is_seal_due: bool,
 }
 
-impl Drop for Log {
-    fn drop(&mut self) {
-        // Closing is not enough: a child process shares the descriptor until it calls `exec`.
-        if let Some(lock) = &self.usage_lock {
-            lock.unlock().ok();
-        }
-    }
-}
-
 impl Log {
     pub fn open(disk: Arc<dyn Disk>, directory: &Path, seal_interval_bytes: u64) -> Result<Self> {
         let log = Self {
-            // Where a directory cannot be locked, a collection cannot lock it either.
-            usage_lock: std::fs::File::open(directory)
-                .ok()
-                .filter(|file| file.lock_shared().is_ok()),
+            _usage_lock: UsageLock::acquire(directory)?,
             file: Mutex::new(LogFile::open_last(&*disk, directory)?),
             watermark: Watermark::open(disk.clone(), directory),
             disk,
@@ -112,18 +100,6 @@ impl Log {
 
     pub fn get_generation(&self) -> Result<u64> {
         Ok(self.lock_file()?.generation)
-    }
-
-    pub fn try_lock_exclusively(&self) -> Result<bool> {
-        let Some(lock) = &self.usage_lock else {
-            return Ok(false);
-        };
-        // A failed conversion releases the shared lock.
-        let is_locked = lock.try_lock().is_ok();
-        if !is_locked {
-            lock.lock_shared().add_context("lock", &self.directory)?;
-        }
-        Ok(is_locked)
     }
 
     pub fn refuse_writes(&self) {
@@ -323,23 +299,5 @@ impl Log {
             durability.generation = generation;
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::super::disk::SystemDisk;
-    use super::*;
-    use crate::Store;
-
-    #[test]
-    fn an_inherited_descriptor_does_not_keep_a_closed_store_in_use() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = Store::open(directory.path(), "project/thread").unwrap();
-        let log = Log::open(Arc::new(SystemDisk), directory.path(), 1 << 20).unwrap();
-        let _inherited = log.usage_lock.as_ref().unwrap().try_clone().unwrap();
-        assert!(!store.try_lock_exclusively().unwrap());
-        drop(log);
-        assert!(store.try_lock_exclusively().unwrap());
     }
 }

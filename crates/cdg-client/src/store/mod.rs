@@ -56,6 +56,7 @@ mod source;
 mod state;
 mod sync_progress;
 mod temporary;
+mod usage_lock;
 mod users;
 mod watermark;
 
@@ -73,6 +74,7 @@ pub use listeners::Listener;
 pub use metadata::RequestKey;
 pub use sync_progress::NameCheckId;
 pub use temporary::SpaceCheck;
+pub use usage_lock::{PENDING_PREFIX, Retirement, revoke_retirement};
 pub use users::Upload;
 
 use data_files::{DATA_DIRECTORY, DataFiles};
@@ -277,12 +279,6 @@ impl Store {
     /// Returns whether the file system or the permissions allow only reads.
     pub fn is_read_only(&self) -> bool {
         self.shared.log.is_read_only()
-    }
-
-    /// Makes every other open of the store wait until this handle and its clones are dropped. Returns
-    /// false instead if another handle is open.
-    pub fn try_lock_exclusively(&self) -> Result<bool> {
-        self.shared.log.try_lock_exclusively()
     }
 
     /// Returns a hash of `bytes` that cannot be computed without the log.

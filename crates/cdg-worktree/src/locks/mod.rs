@@ -21,6 +21,6 @@ pub(crate) use database::{Schema, SharedDatabase, wait_for_writer};
 pub use lease::retry_after_revocation;
 pub(crate) use lease::{HeldLeases, Lease};
 pub(crate) use timeout::{
-    LOCK_TIMEOUT, SETUP_TIMEOUT, lock_file, open_lock_file, run_with_extended_timeout,
-    run_with_timeout,
+    LOCK_TIMEOUT, SETUP_TIMEOUT, lock_file, lock_file_shared, open_lock_file,
+    run_with_extended_timeout, run_with_timeout,
 };

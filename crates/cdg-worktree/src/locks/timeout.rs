@@ -70,11 +70,24 @@ pub fn open_lock_file(path: &Path) -> Result<File> {
 
 /// Takes a lock that nobody can revoke. After a timeout, the error is of kind `WouldBlock`.
 pub fn lock_file(path: &Path) -> Result<File> {
+    take_lock(path, File::lock, File::try_lock)
+}
+
+/// As [`lock_file`], for a lock that only excludes an exclusive one.
+pub fn lock_file_shared(path: &Path) -> Result<File> {
+    take_lock(path, File::lock_shared, File::try_lock_shared)
+}
+
+fn take_lock(
+    path: &Path,
+    lock: fn(&File) -> io::Result<()>,
+    try_lock: fn(&File) -> Result<(), TryLockError>,
+) -> Result<File> {
     let file = open_lock_file(path)?;
     let result = match REMAINING_TIME.get() {
-        None => file.lock(),
+        None => lock(&file),
         Some(_) => loop {
-            match file.try_lock() {
+            match try_lock(&file) {
                 Err(TryLockError::WouldBlock) if wait_for_retry() => {}
                 result => break result.map_err(io::Error::from),
             }
