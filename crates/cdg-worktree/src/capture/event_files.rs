@@ -80,7 +80,7 @@ impl EventFiles {
     /// Moves the deferred events of finished hooks to `layout`, if its directory is on that thread.
     pub fn adopt_deferred(layout: &Layout) -> Result<()> {
         let source = Self::locate_deferred(layout.get_root())?;
-        let ids = source.list_unlocked_events()?;
+        let ids = source.select_unlocked_events(source.list_events()?);
         if ids.is_empty() || Layout::load(layout.get_root())?.as_ref() != Some(layout) {
             return Ok(());
         }
@@ -163,9 +163,8 @@ impl EventFiles {
         ))
     }
 
-    /// Lists the events whose hooks have ended, oldest first.
-    pub fn list_unlocked_events(&self) -> Result<Vec<EventId>> {
-        let mut ids = self.list_events()?;
+    /// Returns those of `ids` whose hooks have ended.
+    pub fn select_unlocked_events(&self, mut ids: Vec<EventId>) -> Vec<EventId> {
         ids.retain(
             |id| match File::open(self.directory.join(id.format_name())) {
                 Ok(file) => !matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)),
@@ -173,7 +172,7 @@ impl EventFiles {
                 Err(error) => error.kind() != ErrorKind::NotFound,
             },
         );
-        Ok(ids)
+        ids
     }
 
     /// Lists the events, oldest first.

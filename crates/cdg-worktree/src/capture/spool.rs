@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
 use rusqlite::params;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::checksum::ENTRY_KEY;
@@ -198,9 +199,15 @@ impl Database {
     /// the write-ahead log has undone its transaction.
     pub fn list_unspooled_events(&self) -> Result<Vec<EventId>> {
         self.check_file()?;
-        let mut ids = self.event_files.list_unlocked_events()?;
+        // Nearly all files have a row, and testing a lock costs three system calls.
+        let ids = self.remove_spooled_ids(self.event_files.list_events()?)?;
+        // A hook may have added its row, and ended, in between.
+        self.remove_spooled_ids(self.event_files.select_unlocked_events(ids))
+    }
+
+    fn remove_spooled_ids(&self, mut ids: Vec<EventId>) -> Result<Vec<EventId>> {
         if !ids.is_empty() {
-            let nonces: HashSet<i64> =
+            let nonces: FxHashSet<i64> =
                 self.query_rows("SELECT nonce FROM spool", [], |row| Ok(row.get(0)?))?;
             ids.retain(|id| !nonces.contains(&id.nonce));
         }
