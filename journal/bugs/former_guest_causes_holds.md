@@ -1,11 +1,8 @@
 # A guest that has gone still makes the owner's discards held
-- Status: open
-- Kind: other
-- Known issue: After the last guest has left a branch or was deleted, the owner's removal or discard of its own uncommitted work is still held
-- Advice: Run `cdg resolve PATH`
+- Status: fixed
 - Scripts: `former_guest_causes_holds`
 - Finder: a model that tested holds with everyday workflows
 - Symptom: The only guest started another thread, and the owner's `rm` of its own new file was held.
 - Cause: A guest announces itself once, and never withdraws that.
-- Fix: None yet. A guest that leaves could write a withdrawal. A deleted guest is a twin of an offline one, so it must keep counting.
-- Test: the scenario, an expected failure
+- Fix: A guest that starts another thread, switches or is moved to its own branch withdraws its announcement, and repeats it when it returns. A deleted guest is a twin of an offline one, so it keeps counting: both give the owner a listed hold, which `cdg resolve` accepts.
+- Test: the scenario; `deleted` and `offline` are the twins

@@ -118,7 +118,10 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     }
     worktree.open_recorder()?.verify_index()?;
     worktree.activate()?;
-    previous.iter_mut().try_for_each(Worktree::drop_index)?;
+    if let Some(previous) = &mut previous {
+        previous.open_recorder()?.withdraw_announcements(None)?;
+        previous.drop_index()?;
+    }
     drop(lock);
     let changed_count = worktree.record_changes()?.len();
     if is_new && changed_count == 0 {

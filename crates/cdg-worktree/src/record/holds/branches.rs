@@ -1,4 +1,4 @@
-//! Opens, supersedes and ends the held branches of one directory, and announces that directory.
+//! Opens, supersedes and ends the held branches of one directory.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,6 +8,7 @@ use cdg_delta::Role;
 use cdg_gate::HoldReason;
 use cdg_graph::Frontier;
 
+use super::announcements::ANNOUNCEMENT_NUMBER;
 use super::candidates::list_candidates;
 use super::causes::read_cause;
 use super::continuation::continue_insertions;
@@ -28,39 +29,9 @@ use cdg_client::holds::{
     parse_held_branch, parse_hold_directory,
 };
 
-/// The number of the held branch that has no changes, and only announces its directory.
-const ANNOUNCEMENT_NUMBER: u32 = 0;
-
 impl Recorder<'_> {
-    fn get_directory_id(&self) -> &str {
+    pub(super) fn get_directory_id(&self) -> &str {
         self.state.get_directory_id(self.capture.get_layout())
-    }
-
-    /// Tells the owner of the branch that this directory follows it. Returns whether that was new.
-    pub fn announce_directory(&mut self) -> Result<bool> {
-        let branch = self.replica.get_branch();
-        let name = format_held_branch(self.get_directory_id(), ANNOUNCEMENT_NUMBER, branch);
-        let text = format!("A directory of {} follows {branch}.", self.author);
-        if self.is_owner()
-            || self.state.branches.is_deferred()
-            || self.replica.get_document().get_head(&name).is_ok()
-        {
-            return Ok(false);
-        }
-        let head = self.replica.get_head()?;
-        (self.replica).write_fork_batch(&name, &head, get_time_ms(), |transaction, _| {
-            Ok::<_, Error>(transaction.create_message(Role::System, &text, None, None)?)
-        })?;
-        self.replica.get_store().flush()?;
-        Ok(true)
-    }
-
-    /// Returns whether another directory is known to follow the branch.
-    pub(super) fn has_other_follower(&mut self) -> bool {
-        let names = self.replica.get_document().list_branches();
-        let (branch, directory) = (self.replica.get_branch(), self.get_directory_id());
-        let mut directories = (names.iter()).filter_map(|name| parse_held_branch(name, branch));
-        !self.is_owner() || directories.any(|other| other != directory)
     }
 
     /// Lists the holds that the disk shows at the paths of `changes`, or at paths that exclude those.

@@ -166,7 +166,7 @@ impl Recorder<'_> {
         let (mut has_discard, mut replaced_files) = (false, BTreeMap::new());
         if let Some(facts) = facts {
             let mut context = self.load_gate_context(base, &candidates, facts)?;
-            let has_follower = self.has_other_follower();
+            let has_follower = self.has_other_follower()?;
             if !has_follower {
                 decisions = self.decide_candidates(&candidates, &mut context)?;
             }

@@ -11,6 +11,7 @@
 //! | `continuation` | keeps held files and text when their hold is superseded |
 //! | `checkout` | selects the holds that a checkout shows |
 
+mod announcements;
 mod branches;
 mod candidates;
 mod causes;
