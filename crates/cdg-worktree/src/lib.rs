@@ -50,6 +50,7 @@ mod pending_inputs;
 mod platform;
 mod quarantine;
 mod quarantine_digests;
+mod ranges;
 mod record;
 mod renames;
 mod resolution;

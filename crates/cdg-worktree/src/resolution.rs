@@ -2,24 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cdg_client::Store;
 use cdg_graph::Frontier;
 
 use crate::error::Result;
-use crate::layout::Layout;
 use crate::record::ACCEPTED_BRANCH_PREFIX;
-use crate::record::state::RecorderState;
 use crate::state_files::generate_id;
 use crate::worktree::Worktree;
 use cdg_client::holds::{Hold, close_hold, list_holds};
-
-impl Layout {
-    /// Lists the paths at which this directory shows a hold, as of its last recording or checkout.
-    pub fn list_held_paths(&self, store: &Store) -> Result<Vec<String>> {
-        let holds = RecorderState::load(store, self)?.holds.into_iter();
-        Ok(holds.flat_map(|hold| hold.paths).collect())
-    }
-}
 
 impl Worktree {
     /// Lists the open holds of all directories for this directory's branch.

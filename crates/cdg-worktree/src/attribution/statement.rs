@@ -12,6 +12,7 @@ use crate::diff::{
     Replacement, diff_text, hash_line, is_word_character, list_line_ranges, list_word_ranges,
 };
 use crate::hooks::event::StatedEdit;
+use crate::ranges::merge_ranges;
 
 /// Finding the line of each target takes time in proportion to that line's length.
 const MAX_TARGET_COUNT: usize = 64;
@@ -91,19 +92,6 @@ impl<'a> IndexedText<'a> {
         ranges.retain(|range| !has_overlap(excluded_ranges, range.start, range.end));
         merge_ranges(ranges)
     }
-}
-
-/// Sorts `ranges`, and joins those that overlap or touch.
-fn merge_ranges(mut ranges: Vec<Range<usize>>) -> Vec<Range<usize>> {
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup_by(|next, range| {
-        let overlaps = next.start <= range.end;
-        if overlaps {
-            range.end = range.end.max(next.end);
-        }
-        overlaps
-    });
-    ranges
 }
 
 fn locate_targets(edits: &[&StatedEdit], old: &str) -> Option<Vec<Range<usize>>> {

@@ -311,8 +311,9 @@ impl<'a> Recorder<'a> {
         let mut state = self.state.clone();
         let recorded = DeltaLists::new(self.replica.get_store(), layout, &state);
         // A save may be recorded on another branch than that of the base.
-        let branch = (self.state.branches.current.as_deref()).unwrap_or(self.replica.get_branch());
-        let (value, _) = self.replica.use_branch(&branch.to_owned(), |replica| {
+        let branch = (self.state.branches.current.clone())
+            .unwrap_or_else(|| self.replica.get_branch().to_owned());
+        let (value, _) = self.replica.use_branch(&branch, |replica| {
             replica.write_batch_at(Some(&self.state.base), time_ms, |transaction, batch| {
                 let value = build(transaction, &mut state)?;
                 // Without its messages, the list of an actor's deltas would have a range for each edit.

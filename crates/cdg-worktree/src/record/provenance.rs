@@ -25,6 +25,7 @@ use super::{Recorder, find_first_import};
 use crate::error::Result;
 use crate::json::{decode_json, encode_json};
 use crate::layout::Layout;
+use crate::ranges::merge_ranges;
 
 /// Ascending ranges of sequence numbers that do not touch.
 type Sequences = Vec<Range<u32>>;
@@ -110,14 +111,7 @@ impl DeltaLists {
         ranges.for_each(|(kind, actor, range)| lists.entry((kind, actor)).or_default().push(range));
         for ((kind, actor), mut sequences) in lists {
             sequences.append(&mut self.load_sequences(kind, actor)?);
-            sequences.sort_by_key(|range| range.start);
-            sequences.dedup_by(|next, last| {
-                let is_joined = next.start <= last.end;
-                if is_joined {
-                    last.end = last.end.max(next.end);
-                }
-                is_joined
-            });
+            let sequences = merge_ranges(sequences);
             (batch.metadata).push((self.format_key(kind, actor), Some(encode_json(&sequences))));
         }
         Ok(())

@@ -16,10 +16,11 @@ use cdg_client::Document;
 use cdg_graph::{DeltaId, Graph};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::merged_file::{Fragment, MergedFile, are_concurrent, join_ranges};
+use super::merged_file::{Fragment, MergedFile, are_concurrent};
 use super::source_keys::SourceKeys;
 use crate::diff::{Replacement, diff_lines, is_word_character};
 use crate::error::Result;
+use crate::ranges::merge_ranges;
 
 /// Bounds the deltas of one source at one position that are compared pairwise.
 const MAX_COMPARED_DELTA_COUNT: usize = 256;
@@ -101,7 +102,7 @@ pub fn find_duplicates(
             duplicates.deletions.extend(copies.map(|(_, range)| range));
         }
     }
-    duplicates.deletions = join_ranges(duplicates.deletions);
+    duplicates.deletions = merge_ranges(duplicates.deletions);
     Ok(duplicates)
 }
 
@@ -337,7 +338,7 @@ fn keeps_order(graph: &Graph, position: &[Fragment], selections: &[Selection]) -
         }
     }
     let ranges = selections.iter().flat_map(|selection| &selection.redundant);
-    let deletions = join_ranges(ranges.map(|(_, range)| range.clone()).collect());
+    let deletions = merge_ranges(ranges.map(|(_, range)| range.clone()).collect());
     let find_deletion = |offset: u64| {
         let next = deletions.get(deletions.partition_point(|range| range.end <= offset));
         next.filter(|range| range.start <= offset)

@@ -107,14 +107,3 @@ impl MergedFile {
 pub fn are_concurrent(graph: &Graph, left: DeltaId, right: DeltaId) -> bool {
     !graph.is_ancestor(left, right) && !graph.is_ancestor(right, left)
 }
-
-/// Sorts `ranges`, and joins those that overlap or adjoin.
-pub fn join_ranges(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup_by(|next, range| {
-        (next.start <= range.end)
-            .then(|| range.end = range.end.max(next.end))
-            .is_some()
-    });
-    ranges
-}

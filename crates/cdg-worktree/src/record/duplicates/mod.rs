@@ -27,6 +27,7 @@ use cdg_delta::{Certainty, FileId};
 use cdg_graph::{DeltaId, Frontier};
 
 use crate::error::{Error, Result};
+use crate::ranges::merge_ranges;
 use merged_file::MergedFile;
 use source_keys::SourceKeys;
 
@@ -136,7 +137,7 @@ fn write_deletions(
         let mut ranges = insertions::find_duplicates(document, &file, &mut keys)?;
         let moved_ranges = moves::find_duplicates(document, &file, &ranges)?;
         ranges.deletions.extend(moved_ranges);
-        let deletions = merged_file::join_ranges(ranges.deletions);
+        let deletions = merge_ranges(ranges.deletions);
         let Some(first) = deletions.first() else {
             continue;
         };

@@ -17,8 +17,9 @@ use cdg_graph::DeltaId;
 use rustc_hash::FxHashMap;
 
 use super::insertions::DuplicateInsertions;
-use super::merged_file::{Fragment, MergedFile, are_concurrent, join_ranges};
+use super::merged_file::{Fragment, MergedFile, are_concurrent};
 use crate::error::Result;
+use crate::ranges::merge_ranges;
 
 /// Bounds the copies of one character that are compared pairwise.
 const MAX_COPY_COUNT: usize = 64;
@@ -60,7 +61,7 @@ pub fn find_duplicates(
     }
     // Deleting a part of a moved block would corrupt it.
     let mut blocks = Vec::new();
-    for range in join_ranges(ranges) {
+    for range in merge_ranges(ranges) {
         let mut is_block = true;
         for offset in [range.start, range.end] {
             is_block &= file.is_line_boundary(offset)

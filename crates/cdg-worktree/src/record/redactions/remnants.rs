@@ -8,6 +8,8 @@ use std::ops::Range;
 
 use cdg_delta::REDACTION_PLACEHOLDER;
 
+use crate::ranges::merge_ranges;
+
 /// A recorded text, with the ranges of placeholders whose characters must stay on disk.
 pub struct RemnantText {
     characters: Vec<char>,
@@ -56,15 +58,7 @@ impl RemnantText {
     /// `ranges` may overlap, and have any order.
     pub fn new(text: &str, ranges: impl IntoIterator<Item = Range<u32>>) -> Self {
         let convert_range = |range: Range<u32>| range.start as usize..range.end as usize;
-        let mut ranges = Vec::from_iter(ranges.into_iter().map(convert_range));
-        ranges.sort_unstable_by_key(|range| range.start);
-        ranges.dedup_by(|next, joined| {
-            let is_adjacent = next.start <= joined.end;
-            if is_adjacent {
-                joined.end = joined.end.max(next.end);
-            }
-            is_adjacent
-        });
+        let ranges = merge_ranges(ranges.into_iter().map(convert_range).collect());
         Self {
             characters: text.chars().collect(),
             ranges,
