@@ -148,6 +148,7 @@ impl Recorder<'_> {
             for updates in [&held[..], &updates[..]] {
                 group.index_removed_lines(finder, updates, &mut pasted_lines)?;
             }
+            let mut shown_texts = BTreeMap::new();
             for (path, Paste { cause, line_hashes }) in &pasted_lines {
                 if can_add_update(path)
                     && updates
@@ -155,17 +156,17 @@ impl Recorder<'_> {
                         .flat_map(FileUpdate::list_paths)
                         .all(|other| other != path)
                 {
-                    // Writing a line again would bring it back, if an earlier hold deletes it.
                     let shown = state.get_shown_version(path);
-                    if shown != *state.get_base(path) {
-                        let content = read_content(finder.document, &shown, path)?;
-                        let text = content.as_ref().and_then(FileContent::as_text);
-                        let shown_hashes =
-                            FxHashSet::from_iter(text.unwrap_or_default().lines().map(hash_line));
-                        if !line_hashes.is_subset(&shown_hashes) {
-                            continue;
-                        }
+                    let content = read_content(finder.document, &shown, path)?;
+                    let text = content.as_ref().and_then(FileContent::as_text);
+                    let text = text.unwrap_or_default();
+                    // Writing a line again would bring it back, if an earlier hold deletes it.
+                    if shown != *state.get_base(path)
+                        && !line_hashes.is_subset(&text.lines().map(hash_line).collect())
+                    {
+                        continue;
                     }
+                    shown_texts.insert(path.as_str(), text.to_owned());
                     let mut update = FileUpdate::read(finder.document, group.base, path, None)?;
                     (update.new, update.cause) = (update.old.clone(), cause.clone());
                     updates.extend(update.old.is_some().then_some(update));
@@ -174,6 +175,8 @@ impl Recorder<'_> {
             let texts = (updates.iter().chain(&held))
                 .filter_map(|update| Some((update.old.as_ref()?.0.as_str(), update.get_texts().1)));
             let (mut changed_texts, mut hunk_lists) = (FxHashMap::from_iter(texts), Vec::new());
+            // A line that only the base still has at such a path has left the disk, and so may have moved.
+            changed_texts.extend(shown_texts.iter().map(|(path, text)| (*path, &**text)));
             for update in updates.iter() {
                 // The held part of this file's save has its moved lines too, but is no second copy of them.
                 let saved_text = update.old.as_ref().and_then(|(path, _)| {

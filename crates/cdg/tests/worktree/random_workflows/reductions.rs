@@ -338,6 +338,26 @@ fn a_shared_move_keeps_its_prompt_beside_a_held_change_of_its_file() {
 }
 
 #[test]
+fn a_line_keeps_its_prompt_if_it_is_swapped_out_of_a_held_file() {
+    let (_cluster, origin) = create_origin();
+    let [owner, guest] = create_pair(&origin, "swap");
+    insert_agent_line(&owner);
+    sync_all(&[owner, guest.clone()]);
+    let other_line = "SURCHARGE = compute_surcharge(order)";
+    guest.run_steps(&format!(
+        "echo '{other_line}' > list.txt; seq 8 >> list.txt; cdg status
+         head -1 tax.py > ../line; sed -i 1d tax.py; echo '{other_line}' >> tax.py; cdg status
+         sed -e 1d list.txt > ../rest; head -4 ../rest > list.txt; cat ../line >> list.txt
+         tail -4 ../rest >> list.txt"
+    ));
+    assert_eq!(guest.list_held_paths(), ["tax.py"]);
+    assert_eq!(
+        guest.list_causes("list.txt:5:1"),
+        ["tool: Edit", &format!("user: {PROMPT}")]
+    );
+}
+
+#[test]
 fn a_file_is_no_longer_blocked_after_a_reset_discards_its_update() {
     let (_cluster, origin) = create_origin();
     let [owner, guest] = create_pair(&origin, "blocked");
