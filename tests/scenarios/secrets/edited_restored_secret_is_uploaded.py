@@ -34,6 +34,7 @@ def create_redacted_checkouts():
     if "committed" in sys.argv:
         owner.write_file("config", files["config"])
         owner.run_shell("cdg sync; git add config; git commit -qm config")
+        sync_directories(guest)
     owner.run_shell(f"cdg redact --text {SECRET} --thread-only; cdg sync")
     return owner, guest
 

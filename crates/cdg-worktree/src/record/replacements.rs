@@ -12,7 +12,7 @@ use cdg_gate::RemovedLines;
 use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
-use super::{FileUpdate, Recorder, read_content};
+use super::{FileUpdate, Recorder, find_first_import, read_content};
 use crate::capture::Capture;
 use crate::disk::content::FileContent;
 use crate::error::Result;
@@ -120,6 +120,11 @@ impl Recorder<'_> {
     pub(super) fn save_replacements(&mut self, target: &Frontier) -> Result<Vec<ReplacedContent>> {
         let (branch, base) = (self.replica.get_branch().to_owned(), &self.state.base);
         let (document, mut added) = (self.replica.get_document(), Vec::new());
+        // A directory that is joining has no uncommitted content of the thread.
+        let import = find_first_import(document, base)?.map(|(delta, _)| delta);
+        if base.iter().all(|tip| Some(*tip) == import) {
+            return Ok(added);
+        }
         let graph = document.get_graph();
         let actors = graph.list_actors().map(|(actor, _)| actor);
         let actors = actors.filter(|&actor| has_actor_tag(actor, REPLACEMENT_ACTOR_TAG));

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use cdg_client::holds::{format_held_branch, parse_held_branch};
 use cdg_client::{Document, Transaction};
 use cdg_delta::Role;
+use cdg_graph::DeltaId;
 
 use crate::clock::get_time_ms;
 use crate::error::{Error, Result};
@@ -16,12 +17,23 @@ use crate::record::Recorder;
 
 pub(super) const ANNOUNCEMENT_NUMBER: u32 = 0;
 
-/// Returns `false` if the branch `announcement` does not exist.
-fn is_withdrawn(document: &mut Document, announcement: &str) -> Result<bool> {
-    match document.get_head(announcement).as_deref() {
-        Ok(&[tip]) => Ok(document.get_message_parent(tip)?.is_some()),
-        _ => Ok(false),
+/// Returns the last message of the branch `name`, and whether that is a withdrawal. It is `None`
+/// if that branch does not exist, or another program has written to it.
+fn read_announcement(document: &mut Document, name: &str) -> Result<Option<(DeltaId, bool)>> {
+    match document.get_head(name).as_deref() {
+        // Only a message is its own cause.
+        Ok(&[tip]) if document.get_cause(tip)?.0 == tip => {
+            Ok(Some((tip, document.get_message_parent(tip)?.is_some())))
+        }
+        _ => Ok(None),
     }
+}
+
+fn is_withdrawn(document: &mut Document, name: &str) -> Result<bool> {
+    Ok(matches!(
+        read_announcement(document, name)?,
+        Some((_, true))
+    ))
 }
 
 impl Recorder<'_> {
@@ -60,8 +72,8 @@ impl Recorder<'_> {
         for name in self.replica.get_document().list_branches() {
             if name.starts_with(&prefix)
                 && Some(&*name) != kept_branch
-                && !is_withdrawn(self.replica.get_document(), &name)?
-                && let [announcement] = self.replica.get_document().get_head(&name)?[..]
+                && let Some((announcement, false)) =
+                    read_announcement(self.replica.get_document(), &name)?
             {
                 self.replica.use_branch(&name, |replica| {
                     replica.write(|transaction| {

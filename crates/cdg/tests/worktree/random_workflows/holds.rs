@@ -68,6 +68,10 @@ impl Workflow {
                 }
                 (false, false) => {
                     record.copy_count += std::mem::take(&mut record.rewrite_count);
+                    // A hold can also repeat a received deletion, as after git's autostash.
+                    if hold["own"] == true {
+                        (self.expectations[index].returning_lines).insert(change[1..].to_owned());
+                    }
                     for expectation in &mut self.expectations {
                         let line = expectation.removed_lines.get(&change[1..]);
                         expectation.returning_lines.extend(line.cloned());
