@@ -12,9 +12,9 @@ import os
 import signal
 import subprocess
 
-from support.case import IS_CONTROL, ROOT, require_trigger, run_comparison
+from support.case import IS_CONTROL, ROOT, require_trigger, run_comparison, wait_until
 from support.directories import SECRET, create_repository, start_cluster
-from support.local_cluster import allocate_address, wait_until
+from support.local_cluster import allocate_address
 
 THREADS = [f"shop/thread-{index}" for index in range(12)]
 
