@@ -1,33 +1,38 @@
 //! The writes since the last checkpoint.
 //!
-//! A write only appends to a vector. Sorting waits for the first read of the shard, or for the
-//! flush job. Followers rarely read, so most sorting happens outside the node thread. A shard that
-//! has been read will probably be read again, and sorts each block of writes when it is full.
+//! A write only appends to a vector. The first reader of a later snapshot sorts it, or else the flush
+//! job. Both run outside the node thread.
 
 use std::mem;
 use std::ops::Bound;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use imbl::OrdMap;
 
 use crate::key::{KeyRange, KeyRef, ShardId};
 
-/// Bounds the copying or sorting that one write can trigger.
+/// Bounds the copying that one write can trigger.
 const BLOCK_ENTRY_COUNT: usize = 128;
+/// The snapshot after this many unread ones sorts at once, which bounds the depth of the recursion.
+const MAX_UNREAD_SNAPSHOT_COUNT: usize = 32;
 /// The estimated memory of an entry, without its key and value bytes.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 
 /// A persistent map, so that a snapshot shares it. A value of `None` is a deletion.
 pub(super) type SortedEntries = OrdMap<Bytes, Option<Bytes>>;
 type SortFunction = Box<dyn FnOnce() -> SortedEntries + Send>;
+/// Sorts when it is first read.
+pub(super) type LazyEntries = Arc<LazyLock<SortedEntries, SortFunction>>;
 pub(super) type MemtableEntry<'a> = (KeyRef<'a>, &'a Option<Bytes>);
 pub(super) type MemtableIterator<'a> = Box<dyn Iterator<Item = MemtableEntry<'a>> + 'a>;
 
-#[derive(Default)]
 struct ShardTable {
-    sorted: SortedEntries,
-    /// Blocks of entries in write order, newer than `sorted`.
+    /// The entries of the last snapshot.
+    shared: LazyEntries,
+    /// The length of the chain of unread snapshots that ends with `shared`, or more.
+    unread_count: usize,
+    /// Blocks of entries in write order, newer than `shared`.
     unsorted: Vec<Vec<(Bytes, Option<Bytes>)>>,
     /// The total size of the values that a sealed file could hold.
     large_value_bytes: usize,
@@ -47,27 +52,54 @@ pub(crate) struct FrozenMemtable {
     pub(super) generation: u64,
     /// Indexed by shard ID.
     pub(super) large_value_bytes: Vec<usize>,
-    shards: Vec<LazyLock<SortedEntries, SortFunction>>,
+    shards: Vec<LazyEntries>,
     byte_count: usize,
+}
+
+fn defer_sort(sort: impl FnOnce() -> SortedEntries + Send + 'static) -> LazyEntries {
+    Arc::new(LazyLock::new(Box::new(sort)))
+}
+
+impl Default for ShardTable {
+    fn default() -> Self {
+        Self {
+            shared: defer_sort(SortedEntries::new),
+            unread_count: 0,
+            unsorted: Vec::new(),
+            large_value_bytes: 0,
+        }
+    }
 }
 
 impl ShardTable {
     fn append_entry(&mut self, key: Bytes, value: Option<Bytes>) {
-        let is_full = |block: &Vec<_>| block.len() == BLOCK_ENTRY_COUNT;
-        if self.unsorted.last().is_none_or(is_full) {
-            if !self.sorted.is_empty() {
-                self.sort_entries();
-            }
-            self.unsorted.push(Vec::with_capacity(BLOCK_ENTRY_COUNT));
+        match self.unsorted.last_mut() {
+            Some(block) if block.len() < BLOCK_ENTRY_COUNT => block.push((key, value)),
+            _ => self.unsorted.push(vec![(key, value)]),
         }
-        let block = self.unsorted.last_mut().expect("a block has room");
-        block.push((key, value));
     }
 
-    fn sort_entries(&mut self) -> &mut SortedEntries {
-        self.sorted.extend(self.unsorted.drain(..).flatten());
-        &mut self.sorted
+    fn share_entries(&mut self) -> LazyEntries {
+        if !self.unsorted.is_empty() {
+            let is_read = LazyLock::get(&self.shared).is_some();
+            self.unread_count = if is_read { 1 } else { self.unread_count + 1 };
+            let (earlier, blocks) = (self.shared.clone(), mem::take(&mut self.unsorted));
+            self.shared = defer_sort(move || {
+                let mut entries = take_entries(earlier);
+                entries.extend(blocks.into_iter().flatten());
+                entries
+            });
+        }
+        if self.unread_count > MAX_UNREAD_SNAPSHOT_COUNT {
+            LazyLock::force(&self.shared);
+        }
+        self.shared.clone()
     }
+}
+
+/// Unless a snapshot still has `entries`, the result shares no node, so that an insertion copies none.
+fn take_entries(entries: LazyEntries) -> SortedEntries {
+    SortedEntries::clone(&entries)
 }
 
 impl Memtable {
@@ -104,18 +136,20 @@ impl Memtable {
         let Some(table) = self.shards.get_mut(shard as usize) else {
             return;
         };
-        let entries = table.sort_entries();
+        let mut entries = take_entries(table.share_entries());
+        table.shared = defer_sort(SortedEntries::new);
         let bounds = (Bound::Included(range.start.bytes), Bound::Unbounded);
         while let Some((key, _)) = entries.range::<_, [u8]>(bounds).next()
             && KeyRef::new(shard, key) < range.end
         {
             entries.remove(&key.clone());
         }
+        (table.shared, table.unread_count) = (defer_sort(move || entries), 0);
     }
 
-    pub fn clone_entries(&mut self, shard: ShardId) -> SortedEntries {
+    pub fn share_entries(&mut self, shard: ShardId) -> LazyEntries {
         let table = self.shards.get_mut(shard as usize);
-        table.map_or_else(SortedEntries::new, |table| table.sort_entries().clone())
+        table.map_or_else(|| defer_sort(SortedEntries::new), ShardTable::share_entries)
     }
 
     /// Returns the current entries, and starts the next generation.
@@ -124,9 +158,7 @@ impl Memtable {
             self,
             Self::new(self.generation + 1, self.sealed_value_bytes),
         );
-        let defer_sort = |mut table: ShardTable| {
-            LazyLock::new(Box::new(move || mem::take(table.sort_entries())) as SortFunction)
-        };
+        let share_entries = |mut table: ShardTable| table.share_entries();
         FrozenMemtable {
             generation: memtable.generation,
             large_value_bytes: memtable
@@ -134,7 +166,7 @@ impl Memtable {
                 .iter()
                 .map(|table| table.large_value_bytes)
                 .collect(),
-            shards: memtable.shards.into_iter().map(defer_sort).collect(),
+            shards: memtable.shards.into_iter().map(share_entries).collect(),
             byte_count: memtable.byte_count,
         }
     }

@@ -95,7 +95,7 @@ impl SegmentStore {
         ShardSnapshot {
             shard,
             generation: self.memtable.generation,
-            entries: self.memtable.clone_entries(shard),
+            entries: self.memtable.share_entries(shard),
             frozen_memtable: self.frozen_memtable.clone(),
             layers: self.layout.get_files().layers.clone(),
             sealed_files: self.layout.get_files().sealed_files.clone(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::memtable::{FrozenMemtable, SortedEntries, iterate_shard};
+use super::memtable::{FrozenMemtable, LazyEntries, iterate_shard};
 use super::merge::{MergeInput, Merger};
 use super::sealed::{SealedFiles, read_sealed_value};
 use super::tombstone::RangeTombstone;
@@ -19,7 +19,7 @@ pub struct ShardSnapshot {
     pub(super) shard: ShardId,
     /// The generation of `entries`.
     pub(super) generation: u64,
-    pub(super) entries: SortedEntries,
+    pub(super) entries: LazyEntries,
     pub(super) frozen_memtable: Option<Arc<FrozenMemtable>>,
     pub(super) layers: Arc<Vec<Layer>>,
     pub(super) sealed_files: SealedFiles,
