@@ -10,7 +10,8 @@ use crate::ThreadId;
 /// therefore delays another thread as much as one session would.
 pub(super) struct FairQueue<T> {
     threads: VecDeque<ThreadId>,
-    items: FxHashMap<ThreadId, VecDeque<T>>,
+    /// Each thread's items, and the number of its turns since it last had none.
+    items: FxHashMap<ThreadId, (VecDeque<T>, usize)>,
 }
 
 impl<T> Default for FairQueue<T> {
@@ -32,7 +33,7 @@ impl<T> FairQueue<T> {
     }
 
     pub fn push_item(&mut self, thread: ThreadId, item: T) {
-        let items = self.items.entry(thread).or_default();
+        let (items, _) = self.items.entry(thread).or_default();
         if items.is_empty() {
             self.threads.push_back(thread);
         }
@@ -43,17 +44,31 @@ impl<T> FairQueue<T> {
         self.pop_min_item(1, |_| 0)
     }
 
+    /// Removes the next thread's oldest item, and in its following turn the newest.
+    pub fn pop_alternating_item(&mut self) -> Option<T> {
+        self.pop_selected_item(|items, turn_count| Some(turn_count % 2 * (items.len() - 1)))
+    }
+
     /// Removes the item with the least key among the next thread's `candidate_count` oldest items.
     pub fn pop_min_item(
         &mut self,
         candidate_count: usize,
         get_key: impl Fn(&T) -> u64,
     ) -> Option<T> {
+        self.pop_selected_item(|items, _| {
+            (0..candidate_count.min(items.len())).min_by_key(|&index| get_key(&items[index]))
+        })
+    }
+
+    /// `select_index` gets the next thread's items and the number of its turns.
+    fn pop_selected_item(
+        &mut self,
+        select_index: impl FnOnce(&VecDeque<T>, usize) -> Option<usize>,
+    ) -> Option<T> {
         let thread = self.threads.pop_front()?;
-        let items = self.items.get_mut(&thread)?;
-        let index =
-            (0..candidate_count.min(items.len())).min_by_key(|&index| get_key(&items[index]));
-        let item = items.remove(index?);
+        let (items, turn_count) = self.items.get_mut(&thread)?;
+        let item = items.remove(select_index(items, *turn_count)?);
+        *turn_count += 1;
         if items.is_empty() {
             self.items.remove(&thread);
         } else {

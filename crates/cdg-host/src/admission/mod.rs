@@ -1,7 +1,7 @@
 //! Admission control: which writes the node accepts, and when the large ones proceed.
 //!
-//! A large upload passes two stages. Each has a [`ByteWindow`], and both have the same rule: wait in
-//! arrival order for a grant, and release it when the stage ends or times out.
+//! A large upload passes two stages. Each has a [`ByteWindow`], and both have the same rule: wait
+//! for a grant, and release it when the stage ends or times out.
 //!
 //! | Stage | Starts with | Ends with | Without its window |
 //! | --- | --- | --- | --- |
@@ -22,7 +22,7 @@ use std::collections::BTreeSet;
 use cdg_wire::{Refusal, ShardId};
 
 use self::load::{LoadState, WriteLoad};
-use self::window::ByteWindow;
+use self::window::{ByteWindow, WaiterOrder};
 use crate::config::HostConfig;
 use crate::disk_headroom::DiskHeadroom;
 use crate::{ConnectionId, ThreadId};
@@ -117,10 +117,17 @@ impl AdmissionController {
             now_ms: 0,
             load: LoadState::default(),
             windows: [
-                ByteWindow::new(transfer_bytes..=transfer_bytes, CLIENT_TIMEOUT_MS),
+                // The slowest machines announce last. If they also uploaded last, they would be busy with
+                // downloads by then, and all others would wait for them.
+                ByteWindow::new(
+                    transfer_bytes..=transfer_bytes,
+                    CLIENT_TIMEOUT_MS,
+                    WaiterOrder::Alternating,
+                ),
                 ByteWindow::new(
                     commit_bytes..=MAX_COMMIT_WINDOW_FACTOR * commit_bytes,
                     COMMIT_TIMEOUT_MS,
+                    WaiterOrder::Arrival,
                 ),
             ],
             pending_bytes: 0,

@@ -14,8 +14,16 @@ struct Grant {
     expiry_ms: u64,
 }
 
-/// Grants bytes to waiters of type `W`, in round-robin order between threads and in arrival order
-/// within each.
+/// The order of the waiters of one thread.
+#[derive(Clone, Copy)]
+pub(super) enum WaiterOrder {
+    Arrival,
+    /// The oldest and the newest take turns. A late waiter then passes a long queue, and an early one
+    /// waits at most twice as long as in arrival order.
+    Alternating,
+}
+
+/// Grants bytes to waiters of type `W`, in round-robin order between threads.
 ///
 /// A grant ends when its holder releases it, or after a timeout. So a slow client or disk cannot
 /// block the window, which passes at least `capacity_bytes` in each `timeout_ms`.
@@ -26,6 +34,7 @@ pub(super) struct ByteWindow<W> {
     capacity_bytes: usize,
     capacity_range: RangeInclusive<usize>,
     timeout_ms: u64,
+    order: WaiterOrder,
     /// By ID, which is also the order of expiry.
     grants: BTreeMap<u64, Grant>,
     granted_bytes: usize,
@@ -35,11 +44,12 @@ pub(super) struct ByteWindow<W> {
 }
 
 impl<W> ByteWindow<W> {
-    pub fn new(capacity_range: RangeInclusive<usize>, timeout_ms: u64) -> Self {
+    pub fn new(capacity_range: RangeInclusive<usize>, timeout_ms: u64, order: WaiterOrder) -> Self {
         Self {
             capacity_bytes: *capacity_range.start(),
             capacity_range,
             timeout_ms,
+            order,
             grants: BTreeMap::new(),
             granted_bytes: 0,
             last_id: 0,
@@ -69,7 +79,10 @@ impl<W> ByteWindow<W> {
 
     /// Returns the next waiter and the ID of its grant. The caller checks [`Self::has_capacity`].
     pub fn grant_next_waiter(&mut self, now_ms: u64) -> Option<(W, u64)> {
-        let (waiter, byte_count) = self.waiters.pop_item()?;
+        let (waiter, byte_count) = match self.order {
+            WaiterOrder::Arrival => self.waiters.pop_item(),
+            WaiterOrder::Alternating => self.waiters.pop_alternating_item(),
+        }?;
         Some((waiter, self.add_grant(now_ms, byte_count)))
     }
 
@@ -123,7 +136,7 @@ mod tests {
 
     /// Returns a window of 100 bytes and 10 ms that two grants fill, and the ID of the first.
     fn create_full_window() -> (ByteWindow<char>, u64) {
-        let mut window = ByteWindow::new(100..=100, 10);
+        let mut window = ByteWindow::new(100..=100, 10, WaiterOrder::Arrival);
         let first_id = window.request_bytes(0, 0, 1, 'x', 50).unwrap();
         window.request_bytes(5, 0, 1, 'y', 50).unwrap();
         (window, first_id)
@@ -152,6 +165,19 @@ mod tests {
     }
 
     #[test]
+    fn oldest_and_newest_waiters_of_each_thread_alternate() {
+        let (mut window, first_id) = create_full_window();
+        window.order = WaiterOrder::Alternating;
+        for (thread, waiters) in [(1, "abcde"), (2, "123")] {
+            for waiter in waiters.chars() {
+                window.request_bytes(5, 0, thread, waiter, 1);
+            }
+        }
+        window.release_grant(first_id);
+        assert_eq!(take_waiters(&mut window, 5, 0), "a1e3b2dc");
+    }
+
+    #[test]
     fn expired_grant_frees_its_bytes_once() {
         let (mut window, first_id) = create_full_window();
         for waiter in ['a', 'b'] {
@@ -166,7 +192,7 @@ mod tests {
 
     #[test]
     fn capacity_grows_with_prompt_releases_and_shrinks_with_timeouts() {
-        let mut window = ByteWindow::new(40..=80, 10);
+        let mut window = ByteWindow::new(40..=80, 10, WaiterOrder::Arrival);
         for _ in 0..100 {
             window.waiters.push_item(1, ('a', 20));
         }
