@@ -20,7 +20,7 @@ const TURN_COUNT: usize = 8;
 const BUSY_CACHED_COST_DIVISOR: usize = 4;
 /// Such a turn costs at least this much of that budget. References are small, but each write of them
 /// costs several packets, so a session gets those of many uploads at once.
-const MIN_BUSY_CACHED_TURN_BYTES: usize = 32 << 10;
+const MIN_BUSY_CACHED_TURN_BYTES: usize = 16 << 10;
 /// With this many sessions, other clients of a cache probably need the same blocks.
 const MIN_SHARING_SESSION_COUNT: u64 = 16;
 
