@@ -254,10 +254,14 @@ def check_resume_reaches_the_model(workspace: Workspace) -> None:
         workspace.environment |= {"CDG_SERVER": server, "CDG_TOKEN": token}
         workspace.run_claude(Reply("The codeword is heron."))
         workspace.run_cdg("sync")
+        # Codex runs only in a git checkout.
+        workspace.run_program("git", "clone", "--quiet", ".", "../resumed")
         workspace.run_cdg("resume", "shop/tax", "../resumed")
         resumed = copy.copy(workspace)
         resumed.root = workspace.root.with_name("resumed")
-        runs: list[Callable[[Reply], str]] = [resumed.run_claude]
+        with (workspace.root.parent / ".codex/config.toml").open("a") as config:
+            config.write(f'projects."{resumed.root}".trust_level = "trusted"\n')
+        runs: list[Callable[[Reply], str]] = [resumed.run_claude, resumed.run_codex]
         runs += [functools.partial(resumed.run_agent, agent) for agent in MODELS]
         for run_agent in runs:
             workspace.model.requests.clear()

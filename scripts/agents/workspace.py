@@ -110,9 +110,9 @@ class Workspace:
 
     @contextlib.contextmanager
     def run_cluster(self) -> Iterator[tuple[str, str]]:
-        """Yields the address of a one-node cluster on loopback, and its token."""
+        """Yields the address of a three-node TLS cluster on loopback, and its token."""
         path = self.root.parent / "cluster/cluster.json"
-        command = [self.programs.cdg, "cluster", "up", "--nodes=1", f"--data-dir={path.parent}"]
+        command = [self.programs.cdg, "cluster", "up", "--tls", f"--data-dir={path.parent}"]
         with subprocess.Popen(command, env=self.environment, stdout=subprocess.DEVNULL) as process:
             try:
                 wait_until(path.exists)

@@ -9,7 +9,9 @@
 
 use std::path::PathBuf;
 
-use cdg_delta::Role;
+use cdg_client::{Replica, Store};
+use cdg_core::MAIN_BRANCH;
+use cdg_delta::{Operation, Role};
 use cdg_graph::DeltaId;
 use serde_json::json;
 
@@ -28,6 +30,30 @@ const MAX_MESSAGE_COUNT: usize = 2000;
 
 fn get_handover_path(layout: &Layout, name: &str) -> PathBuf {
     layout.get_thread_directory().join("handover").join(name)
+}
+
+/// Returns the branch of the latest prompt by the author of the first one. A checkout starts another
+/// branch when git does, so `main` may have none of the work.
+pub(crate) fn find_conversation_branch(store: Store) -> Result<String> {
+    let mut replica = Replica::from_store(store, "")?;
+    let document = replica.get_document();
+    let ids = document.list_message_ids(&document.get_graph().get_frontier())?;
+    let mut latest = None::<cdg_delta::RunHeader>;
+    for id in ids {
+        let header = document.get_run_header(id)?;
+        if matches!(
+            header.operation,
+            Operation::Message {
+                role: Role::User,
+                ..
+            }
+        ) && (latest.as_ref())
+            .is_none_or(|latest| latest.author == header.author && latest.time_ms <= header.time_ms)
+        {
+            latest = Some(header);
+        }
+    }
+    Ok(latest.map_or(MAIN_BRANCH.to_owned(), |header| header.branch.to_string()))
 }
 
 impl Worktree {

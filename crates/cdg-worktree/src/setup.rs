@@ -289,10 +289,11 @@ fn seed_checkout(
 /// Makes `root` a working directory of an existing thread. `root` is absent, empty, or a git
 /// checkout of the commit that the thread starts from. `download` fills the store. If it fails,
 /// the store keeps what it has received. The call can be repeated until [`Worktree::finish_setup`].
+/// Without `branch`, it follows the one on which the conversation has ended.
 pub fn clone_thread(
     root: &Path,
     thread: &str,
-    branch: &str,
+    branch: Option<&str>,
     download: impl Fn(&Store) -> Result<SyncReport>,
 ) -> Result<(Worktree, CheckoutReport)> {
     parse_thread_name(thread)?;
@@ -300,7 +301,7 @@ pub fn clone_thread(
     let repository = Repository::open(&root);
     if let Some(layout) = Layout::load(&root)?
         && layout.get_thread() == thread
-        && is_unfinished(&layout, branch)
+        && is_unfinished(&layout, branch.unwrap_or(layout.get_first_branch()))
     {
         let mut worktree = Worktree::open(layout)?;
         worktree.sync_thread(download)?;
@@ -332,6 +333,10 @@ pub fn clone_thread(
         return result.and(Err(Error::EmptyThread(thread.to_owned())));
     }
     result?;
+    let branch = &match branch {
+        Some(branch) => branch.to_owned(),
+        None => crate::handover::find_conversation_branch(store.clone())?,
+    };
     let mut worktree =
         Worktree::from_store(directory.join_thread(local_thread, branch, None)?, store)?;
     begin_setup(worktree.get_layout())?;

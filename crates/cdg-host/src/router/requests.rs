@@ -102,6 +102,14 @@ impl Host {
             Request::SetFingerprint { shard, project, .. } if *shard < shard_count => identity
                 .check_role(project, AccessRole::Write)
                 .map(|()| *shard)?,
+            Request::ListThreads { prefix, .. }
+                if let Some((project, _)) = prefix.split_once('/')
+                    && (identity.get_delegation())
+                        .is_none_or(|(thread, _)| thread.get_project() != project)
+                    && let Err(refusal) = identity.check_role(project, AccessRole::Read) =>
+            {
+                return Err(refusal);
+            }
             Request::ListThreads { shard, .. } | Request::Inventory { shard, .. }
                 if *shard < shard_count =>
             {

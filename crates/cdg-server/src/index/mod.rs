@@ -81,6 +81,18 @@ impl IndexService {
         if let Query::FindFiles { project, .. } = &query {
             identity.check_role(project, AccessRole::Read)?;
         }
+        // An empty answer would look like a search without matches.
+        if let Query::SearchPrompts { filter, .. } | Query::SearchThreads { filter, .. } = &query
+            && *filter != Default::default()
+        {
+            match (filter.prefix.split_once('/'), identity.get_delegation()) {
+                (Some((project, _)), _) => identity.check_role(project, AccessRole::Read)?,
+                (None, Some((thread, _))) => {
+                    identity.check_role(thread.get_project(), AccessRole::Read)?
+                }
+                (None, None) => {}
+            }
+        }
         let shards: BTreeSet<_> = match &query {
             Query::GetMessages(messages) => (messages.iter())
                 .filter_map(|(thread, _)| {

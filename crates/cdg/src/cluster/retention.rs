@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use cdg_client::sync::SyncError;
 use cdg_server::inventory::{
     ExpiringThread, InventoryClient, PolicyState, RetentionPolicy, check_project_name,
 };
@@ -189,8 +190,12 @@ pub fn run_retention_command(arguments: Arguments) -> Result<()> {
             (project, Some(period), summary)
         }
     };
-    (client.change_policy(&project, period_ms))
-        .context("cannot change the policy in every shard; `cdg retention` shows its state")?;
+    match client.change_policy(&project, period_ms) {
+        Err(error @ SyncError::Unavailable(_)) => {
+            Err(error).context("cannot change the policy in every shard, so repeat the command")
+        }
+        result => Ok(result?),
+    }?;
     match is_json {
         true => println!(
             "{}",

@@ -11,7 +11,7 @@ use cdg_worktree::agents::Agent;
 use cdg_worktree::{disable_repository, enable_repository};
 use serde_json::json;
 
-use super::browser_login::receive_token;
+use super::browser_login::{correct_scheme, receive_token};
 use super::output::FormatArguments;
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
@@ -89,7 +89,7 @@ fn sign_on(servers: &str, web_url: Option<String>, is_remote_browser: bool) -> R
     let ingress_url = (config.servers.iter()).find(|server| server.contains("://"));
     let ingress_url = ingress_url.map(|url| url.trim_end_matches("/sync").to_owned());
     let url = (web_url
-        .or_else(|| cdg_api::links::find_cluster_viewer_url(&config))
+        .or_else(|| cdg_api::links::find_cluster_viewer_url(&config).map(correct_scheme))
         .or(ingress_url))
     .with_context(|| {
         format!("expected HOST:PORT or an ingress URL as the server, not {servers:?}")

@@ -1,6 +1,7 @@
 //! Obtains a token from the cluster's sign-on, through the user's browser.
 
-use std::net::Ipv4Addr;
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpStream};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,12 +15,32 @@ use tokio::sync::watch;
 const SIGN_ON_TIMEOUT: Duration = Duration::from_secs(900);
 /// How long the last response may take to reach the browser.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The first byte of a TLS alert.
+const TLS_ALERT_TYPE: u8 = 21;
 
 #[derive(Deserialize)]
 struct Delivery {
     token: String,
     /// Shows that the form is from the sign-on that this process has started.
     code: String,
+}
+
+/// Returns `viewer_url` with `https` if its server refuses plain HTTP with a TLS alert. Only a token tells
+/// whether a cluster on loopback has TLS, and there is none yet.
+pub fn correct_scheme(viewer_url: String) -> String {
+    let read_first_byte = |address: &str| {
+        let (mut stream, mut byte) = (TcpStream::connect(address)?, [0]);
+        stream.set_read_timeout(Some(PROBE_TIMEOUT))?;
+        stream.write_all(b"GET /healthz HTTP/1.0\r\n\r\n")?;
+        stream.read_exact(&mut byte).map(|()| byte[0])
+    };
+    match viewer_url.strip_prefix("http://") {
+        Some(address) if read_first_byte(address).is_ok_and(|byte| byte == TLS_ALERT_TYPE) => {
+            format!("https://{address}")
+        }
+        _ => viewer_url,
+    }
 }
 
 /// Waits on loopback for the form of the sign-on's last page.

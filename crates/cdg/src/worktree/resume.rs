@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use cdg_client::sync::Until;
-use cdg_core::MAIN_BRANCH;
 use cdg_worktree::agents::Agent;
 use cdg_worktree::clone_thread;
 use cdg_worktree::hooks::{find_program_path, install_hooks};
@@ -19,9 +18,9 @@ pub struct ResumeArguments {
     thread: String,
     /// An empty directory, or a git checkout of the thread's first commit [default: NAME]
     directory: Option<PathBuf>,
-    /// The branch to continue
-    #[arg(long, default_value = MAIN_BRANCH, value_name = "BRANCH")]
-    from: String,
+    /// The branch to continue [default: that of the latest prompt of the person who started the thread]
+    #[arg(long, value_name = "BRANCH")]
+    from: Option<String>,
     /// The new branch [default: your name and a random suffix]
     #[arg(short, long)]
     branch: Option<String>,
@@ -47,7 +46,8 @@ pub fn run_resume(arguments: ResumeArguments) -> Result<()> {
             .wait_until(Until::Complete)
     };
     // Until the setup is finished, the command can be repeated, as with another branch name.
-    let (mut worktree, report) = clone_thread(&directory, thread, from, run_transfer)?;
+    let (mut worktree, report) = clone_thread(&directory, thread, from.as_deref(), run_transfer)?;
+    let from = worktree.get_branch().to_owned();
     let (root, program) = (
         worktree.get_layout().get_root().to_owned(),
         find_program_path()?,

@@ -8,6 +8,7 @@ use cdg_api::message_threads::read_other_thread;
 use cdg_api::messages::MessageView;
 use cdg_api::revisions::resolve_revision;
 use cdg_client::Document;
+use cdg_client::sync::ServerConfig;
 use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
 use cdg_web::Link;
@@ -37,8 +38,16 @@ pub fn run_show(arguments: ShowArguments) -> Result<()> {
     let object = &arguments.object;
     let (id, thread) = (object.parse::<DeltaId>().ok(), arguments.thread.as_deref());
     let show_other = |layout: Option<&Layout>, id| {
+        // `cdg web` cannot show a thread that is not on this disk.
+        let config = thread.and_then(|_| ServerConfig::from_environment(None).ok());
         read_other_thread(layout, id, thread, |document| {
-            show_message(document, &PendingInputs::default(), id, &arguments)
+            show_message(
+                document,
+                &PendingInputs::default(),
+                id,
+                &arguments,
+                config.as_ref(),
+            )
         })
     };
     let mut worktree = match (
@@ -69,7 +78,7 @@ pub fn run_show(arguments: ShowArguments) -> Result<()> {
         *version.last().context("the thread has no deltas")?,
         worktree.list_pending_inputs()?,
     );
-    show_message(worktree.get_document(), &inputs, delta, &arguments)
+    show_message(worktree.get_document(), &inputs, delta, &arguments, None)
 }
 
 fn show_message(
@@ -77,6 +86,7 @@ fn show_message(
     inputs: &PendingInputs,
     delta: DeltaId,
     arguments: &ShowArguments,
+    config: Option<&ServerConfig>,
 ) -> Result<()> {
     let (message, ..) = document.get_cause(delta)?;
     let edits = list_edits(document, message)?;
@@ -86,7 +96,7 @@ fn show_message(
         message: Some(message),
         ..Link::default()
     };
-    let link = link.format_url(&arguments.links.get_web_url(None));
+    let link = link.format_url(&arguments.links.get_web_url(config));
     arguments.format.print_result(
         &json!({ "messages": messages, "edits": edits, "link": link }),
         |printer| {

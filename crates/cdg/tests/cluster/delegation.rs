@@ -42,13 +42,13 @@ fn a_delegated_token_reaches_only_its_thread() {
                 401
             );
         }
-        let search =
-            run_json_command(&mut create_command(&sandbox, "search admin --json")).unwrap();
-        assert_eq!(search["prompts"], json!([]));
         for arguments in [
             format!("token delegate --thread {other}"),
             format!("threads delete {own} --yes"),
             "token list".into(),
+            "search admin".into(),
+            "search admin --prefix docs/".into(),
+            "threads --prefix docs/".into(),
         ] {
             expect_command_error(&mut create_command(&sandbox, &arguments), "lacks the");
         }

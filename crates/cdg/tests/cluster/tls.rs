@@ -37,6 +37,18 @@ fn copy_certificates(source: &Path, destination: &Path) {
 }
 
 #[test]
+fn a_sign_on_on_loopback_has_the_scheme_of_its_cluster() {
+    use crate::support::{create_command, expect_command_error, start_cluster, start_tls_cluster};
+    for (cluster, scheme) in [(start_cluster(), "http"), (start_tls_cluster(), "https")] {
+        let mut command = create_command(&cluster.get_endpoint(), "login --oidc --no-browser");
+        command
+            .env_remove("CDG_CA_FILE")
+            .stdin(std::process::Stdio::null());
+        expect_command_error(&mut command, &format!("\n{scheme}://127."));
+    }
+}
+
+#[test]
 fn clients_trust_the_cluster_by_token_pin_or_by_ca_file() {
     let cluster = start_tls_cluster();
     let endpoint = create_token(&cluster, "--user alice --role project=write");

@@ -443,6 +443,9 @@ fn an_id_works_in_the_next_thread_and_in_another_clone() {
         "add retry"
     );
 
+    let link = upstream.run_json(&format!("show {prompt} --thread shop/retry"))["link"].to_string();
+    assert!(!link.contains(cdg_web::DEFAULT_ADDRESS), "{link}");
+
     task.run_cdg("init --thread shop/next");
     upstream.run_cdg("init --thread shop/other");
     assert_eq!(
@@ -462,6 +465,29 @@ fn an_id_works_in_the_next_thread_and_in_another_clone() {
     for (checkout, options) in [(&task, ""), (&upstream, " --thread shop/retry")] {
         checkout.run_cdg(&format!("revert {prompt}{options}"));
         assert_eq!(checkout.read_file("tax.py"), original);
+    }
+}
+
+#[test]
+fn a_thread_resumes_from_the_branch_of_its_latest_prompt() {
+    let (_cluster, origin) = create_origin();
+    origin.init_thread();
+    let agent = origin.start_agent("claude");
+    agent.submit_prompt("plan");
+    origin.run_git("switch -qc feature");
+    agent.submit_prompt("raise");
+    agent.run_edit("t1", "tax.py", "7", "9");
+    origin.run_cdg("sync");
+    let outside = origin.get_sibling("");
+    assert!(
+        outside
+            .run_failing(&format!("resume {THREAD} resumed --from absent"))
+            .contains("absent")
+    );
+    for (arguments, rate) in [("resumed", "9"), ("earlier --from main", "7")] {
+        outside.run_cdg(&format!("resume {THREAD} {arguments}"));
+        let resumed = origin.get_sibling(arguments.split(' ').next().unwrap());
+        assert!(resumed.read_file("tax.py").contains(rate), "{arguments}");
     }
 }
 
