@@ -424,15 +424,20 @@ impl ClusterDirectory {
         let path = self.get_config_path(id);
         if path.exists() {
             let config = Config::load(&path)?;
-            if (config.get_cluster_id(), config.restore_id, config.node_id)
-                != (self.get_cluster_id(), self.record.restore_id, id)
-            {
+            if (config.get_cluster_id(), config.node_id) != (self.get_cluster_id(), id) {
                 return Err(ServerError::InvalidConfig(format!(
-                    "{} belongs to node {} of cluster {}, or to another restore, and not to node {id} of cluster {}",
+                    "{} belongs to node {} of cluster {}, and not to node {id} of cluster {}",
                     directory.display(),
                     config.node_id,
                     config.get_cluster_id(),
                     self.get_cluster_id()
+                )));
+            }
+            if config.restore_id != self.record.restore_id {
+                return Err(ServerError::InvalidConfig(format!(
+                    "{} is from another restore of the cluster than {}; replace it by node-{id} of the latest restore",
+                    directory.display(),
+                    self.path.display()
                 )));
             }
         }

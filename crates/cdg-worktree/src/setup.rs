@@ -299,9 +299,13 @@ pub fn clone_thread(
     parse_thread_name(thread)?;
     let root = resolve_path(root)?;
     let repository = Repository::open(&root);
+    let select_branch = |thread: &LocalThread| match branch {
+        Some(branch) => Ok(branch.to_owned()),
+        None => crate::handover::find_conversation_branch(thread.open_store()?),
+    };
     if let Some(layout) = Layout::load(&root)?
         && layout.get_thread() == thread
-        && is_unfinished(&layout, branch.unwrap_or(layout.get_first_branch()))
+        && is_unfinished(&layout, &select_branch(layout.get_local_thread())?)
     {
         let mut worktree = Worktree::open(layout)?;
         worktree.sync_thread(download)?;
@@ -333,10 +337,7 @@ pub fn clone_thread(
         return result.and(Err(Error::EmptyThread(thread.to_owned())));
     }
     result?;
-    let branch = &match branch {
-        Some(branch) => branch.to_owned(),
-        None => crate::handover::find_conversation_branch(store.clone())?,
-    };
+    let branch = &select_branch(&local_thread)?;
     let mut worktree =
         Worktree::from_store(directory.join_thread(local_thread, branch, None)?, store)?;
     begin_setup(worktree.get_layout())?;

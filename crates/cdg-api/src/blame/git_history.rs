@@ -235,6 +235,8 @@ pub struct HistoryTracer {
     pub coverage: Coverage,
     /// Commits before this Unix time are older than every thread of the project.
     start_time_s: u64,
+    /// Versions that the caller has read already. Starting git again would take most of the time.
+    pub known_texts: BTreeMap<GitFile, String>,
 }
 
 impl HistoryTracer {
@@ -246,6 +248,7 @@ impl HistoryTracer {
             coverage: Coverage::default(),
             is_project_empty: false,
             start_time_s: 0,
+            known_texts: BTreeMap::new(),
         }
     }
 
@@ -276,6 +279,7 @@ impl HistoryTracer {
     }
 
     /// As [`Self::trace_positions`], but stops at a commit for which `is_selected(index, commit)` is false.
+    /// It must then be false for that commit's ancestors too.
     pub fn trace_selected_positions(
         &mut self,
         file: GitFile,
@@ -312,8 +316,10 @@ impl HistoryTracer {
                 }
                 finding.commit_rank = commit_rank;
             }
-            let unchanged = self.examine_change(&file, &change, text, &mut findings)?;
+            let mut unchanged = self.examine_change(&file, &change, text, &mut findings)?;
             if let Some(parent) = &change.parent {
+                let commit = parent.commit.as_deref().unwrap_or_default();
+                unchanged.retain(|(_, index)| is_selected(*index, commit));
                 self.blame_positions(parent, unchanged, &mut queue)?;
             }
         }
@@ -411,7 +417,17 @@ impl HistoryTracer {
         if change.time_s < self.start_time_s {
             return Ok(Vec::new());
         }
-        let [text, old_text] = self.checkout.read_versions(file, change.parent.as_ref())?;
+        let find_text = |file: &GitFile| self.known_texts.get(file).cloned();
+        let [text, old_text] = match (
+            find_text(file),
+            change
+                .parent
+                .as_ref()
+                .map_or(Some(String::new()), find_text),
+        ) {
+            (Some(text), Some(old_text)) => [text, old_text],
+            _ => self.checkout.read_versions(file, change.parent.as_ref())?,
+        };
         let [old_lines, lines] =
             [&old_text, &text].map(|text| Vec::from_iter(text.split_inclusive('\n')));
         let blamed_lines = BTreeSet::from_iter(change.positions.iter().map(|((line, _), _)| *line));

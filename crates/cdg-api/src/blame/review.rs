@@ -279,13 +279,24 @@ fn trace_file(
         }));
     }
     let all_positions = || positions.iter().chain(&kept_positions);
+    // Before the base, only inserted text can have a prompt that counts: it may have been moved.
+    let may_be_moved = |index: usize| {
+        positions
+            .get(index)
+            .is_some_and(|&(_, offset)| is_inserted(offset))
+    };
+    let old_version = old_file.map(|file| (file, old_text.clone()));
+    tracer.known_texts = [(file.clone(), text.clone())]
+        .into_iter()
+        .chain(old_version)
+        .collect();
     let mut findings = tracer.trace_selected_positions(
         file,
         &text,
         all_positions()
             .map(|&(position, _)| Some(position))
             .collect(),
-        |index, commit| index < positions.len() || commits.contains(commit),
+        |index, commit| may_be_moved(index) || commits.contains(commit),
     )?;
     let base_fingerprints = Vec::from_iter(old_lines.iter().copied().map(compute_fingerprint));
     let changed_lines = hunks
