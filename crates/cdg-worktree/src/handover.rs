@@ -32,12 +32,13 @@ fn get_handover_path(layout: &Layout, name: &str) -> PathBuf {
     layout.get_thread_directory().join("handover").join(name)
 }
 
-/// Returns the branch of the latest prompt by the author of the first one. A checkout starts another
-/// branch when git does, so `main` may have none of the work.
+/// Returns the branch of the latest prompt by the author of the first one, or else that which has its last edit.
+/// A checkout starts another branch when git does, so `main` may have none of the work.
 pub(crate) fn find_conversation_branch(store: Store) -> Result<String> {
     let mut replica = Replica::from_store(store, "")?;
     let document = replica.get_document();
-    let ids = document.list_message_ids(&document.get_graph().get_frontier())?;
+    let frontier = document.get_graph().get_frontier();
+    let ids = document.list_message_ids(&frontier)?;
     let mut latest = None::<cdg_delta::RunHeader>;
     for id in ids {
         let header = document.get_run_header(id)?;
@@ -53,7 +54,21 @@ pub(crate) fn find_conversation_branch(store: Store) -> Result<String> {
             latest = Some(header);
         }
     }
-    Ok(latest.map_or(MAIN_BRANCH.to_owned(), |header| header.branch.to_string()))
+    let Some(prompt) = latest else {
+        return Ok(MAIN_BRANCH.to_owned());
+    };
+    let head = document.get_head(&prompt.branch)?;
+    Ok(
+        match document
+            .list_message_edit_versions(&frontier, prompt.id)?
+            .pop()
+        {
+            Some(edit) if !document.contains_version(&head, &edit.to)? => {
+                document.get_run_structure(edit.to[0])?.branch.to_string()
+            }
+            _ => prompt.branch.to_string(),
+        },
+    )
 }
 
 impl Worktree {

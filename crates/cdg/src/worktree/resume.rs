@@ -18,7 +18,7 @@ pub struct ResumeArguments {
     thread: String,
     /// An empty directory, or a git checkout of the thread's first commit [default: NAME]
     directory: Option<PathBuf>,
-    /// The branch to continue [default: that of the latest prompt of the person who started the thread]
+    /// The branch to continue [default: the one with the work of its author's latest prompt]
     #[arg(long, value_name = "BRANCH")]
     from: Option<String>,
     /// The new branch [default: your name and a random suffix]
