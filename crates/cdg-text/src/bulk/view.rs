@@ -38,6 +38,8 @@ pub(super) struct View {
     subtree_cursors: Vec<u32>,
     deletion_cursors: Vec<u32>,
     pub ranges: Vec<ViewRange>,
+    /// The total length of `ranges`.
+    length: u32,
     /// The changes of the last patch, which `ranges` and `subtrees` lack.
     pub last_changes: Vec<Change>,
     /// Whether the selected version is the previous one with the whole last patch.
@@ -125,13 +127,9 @@ impl Layer {
         } else {
             self.collect_changes(&tree.stretches.counts);
             self.list_view_ranges(tree);
+            self.view.length = self.view.ranges.iter().map(|range| range.length).sum();
         }
-        self.view
-            .ranges
-            .iter()
-            .map(|range| range.length)
-            .sum::<u32>()
-            - 1
+        self.view.length - 1
     }
 
     fn apply_last_patch(&mut self) {
@@ -182,6 +180,7 @@ impl Layer {
             );
             if is_deletion {
                 advance_to(change.offset + change.count, None);
+                view.length -= change.count;
             } else if let Some(subtree) = subtrees.next() {
                 let ordinals = subtree.first_ordinal..subtree.end_ordinal;
                 let pieces = self
@@ -190,10 +189,13 @@ impl Layer {
                     .zip(ordinals);
                 view.ranges
                     .extend(pieces.filter(|(piece, _)| !piece.has_deletion()).map(
-                        |(piece, ordinal)| ViewRange {
-                            start: create_point(ordinal, 0),
-                            length: piece.length.into(),
-                            is_in_tree: false,
+                        |(piece, ordinal)| {
+                            view.length += u32::from(piece.length);
+                            ViewRange {
+                                start: create_point(ordinal, 0),
+                                length: piece.length.into(),
+                                is_in_tree: false,
+                            }
                         },
                     ));
             }

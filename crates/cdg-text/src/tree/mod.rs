@@ -9,6 +9,7 @@ mod deletion_skips;
 mod edit;
 mod insertion;
 mod packed;
+mod prefix_sum;
 mod revival;
 mod scan;
 mod search;
@@ -20,6 +21,7 @@ use std::ops::{Deref, DerefMut, Range};
 pub use self::alternate::Requester;
 use self::alternate::{Alternate, RequestHistory, Selection};
 use self::deletion_skips::DeletionSkips;
+use self::prefix_sum::sum_prefix;
 pub use self::search::OrderKey;
 use self::search::Summary;
 use crate::Result;
@@ -178,15 +180,6 @@ fn list_set_bits(mut mask: u32) -> impl Iterator<Item = usize> {
     })
 }
 
-/// Returns the sum of the first `count` of `lengths`. A loop that ends there would be mispredicted.
-#[inline(always)]
-fn sum_prefix<T: Copy + Into<u32>, const N: usize>(lengths: &[T; N], count: usize) -> u32 {
-    let masks = &const { &[[u32::MAX; N], [0; N]] }.as_flattened()[N - count..][..N];
-    (0..N)
-        .map(|index| lengths[index].into() & masks[index])
-        .sum()
-}
-
 impl Leaf {
     fn new(parent: ParentLink, next: u32) -> Self {
         Self {
@@ -313,7 +306,13 @@ impl PieceTree {
     /// Returns the tree offset of `leaf`. All edits must be published.
     #[inline]
     pub fn compute_leaf_offset(&self, leaf: &Leaf) -> u32 {
-        let (mut offset, mut link) = (0, leaf.parent);
+        self.compute_child_offset(leaf.parent)
+    }
+
+    /// Returns the tree offset of the leaf or branch at `link`.
+    #[inline]
+    fn compute_child_offset(&self, mut link: ParentLink) -> u32 {
+        let mut offset = 0;
         while let Some(branch) = self.branches.get(link.branch as usize) {
             offset += sum_prefix(
                 &branch.visible_lengths[self.selection.get_index()],

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use super::{NO_NODE, PieceTree, Position, list_set_bits, sum_prefix};
+use super::prefix_sum::{sum_prefix, sum_short_prefix};
+use super::{NO_NODE, PieceTree, Position, list_set_bits};
 use crate::block::BlockReader;
 use crate::piece::Slice;
 use crate::{DamagedSnapshot, Result};
@@ -13,6 +14,9 @@ pub struct OffsetScanner<'a> {
     /// The last leaf, and its tree offset.
     leaf: u32,
     leaf_start: u32,
+    /// The same for its parent.
+    branch: u32,
+    branch_start: u32,
 }
 
 impl<'a> OffsetScanner<'a> {
@@ -25,10 +29,15 @@ impl<'a> OffsetScanner<'a> {
     pub fn compute_offset(&mut self, position: Position, offset: u16) -> u32 {
         let leaf = &self.tree.leaves[position.leaf as usize];
         if std::mem::replace(&mut self.leaf, position.leaf) != position.leaf {
-            self.leaf_start = self.tree.compute_leaf_offset(leaf);
+            let branch = &self.tree.branches[leaf.parent.branch as usize];
+            if std::mem::replace(&mut self.branch, leaf.parent.branch) != leaf.parent.branch {
+                self.branch_start = self.tree.compute_child_offset(branch.parent);
+            }
+            let lengths = &branch.visible_lengths[self.tree.selection.get_index()];
+            self.leaf_start = self.branch_start + sum_prefix(lengths, leaf.parent.slot as usize);
         }
         let lengths = leaf.get_lengths(self.tree.selection);
-        let start = self.leaf_start + sum_prefix(lengths, position.index);
+        let start = self.leaf_start + sum_short_prefix(lengths, position.index);
         if !leaf.has_partial_piece {
             return start + u32::from(offset.min(lengths[position.index]));
         }
@@ -44,6 +53,8 @@ impl PieceTree {
             tree: self,
             leaf: NO_NODE,
             leaf_start: 0,
+            branch: NO_NODE,
+            branch_start: 0,
         }
     }
 
