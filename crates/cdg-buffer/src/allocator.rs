@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use libmimalloc_sys::{mi_option_set, mi_option_t};
+use libmimalloc_sys::{mi_option_set_default, mi_option_t};
 
 /// `mi_option_purge_delay`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
@@ -11,14 +11,15 @@ const PURGE_DELAY_OPTION: mi_option_t = 15;
 /// twice. See `journal/replica-page-faults.md`.
 pub const REPLICA_PURGE_DELAY: Duration = Duration::from_secs(10);
 
-/// Keeps freed memory for `delay` before it returns to the kernel. The default is one second.
+/// Keeps freed memory for `delay` before it returns to the kernel. mimalloc's default is one second, and
+/// `MIMALLOC_PURGE_DELAY` overrides both.
 ///
 /// # Safety
 ///
 /// No other thread may be running.
 pub unsafe fn set_purge_delay(delay: Duration) {
     // SAFETY: the call stores an integer, which no other thread reads meanwhile.
-    unsafe { mi_option_set(PURGE_DELAY_OPTION, delay.as_millis() as std::ffi::c_long) };
+    unsafe { mi_option_set_default(PURGE_DELAY_OPTION, delay.as_millis() as std::ffi::c_long) };
 }
 
 #[cfg(test)]
