@@ -33,6 +33,7 @@ type Node = [u32; RADIX];
 pub struct Label(u32);
 
 impl Label {
+    #[inline]
     fn get_height(self) -> u32 {
         self.0 % (1 << HEIGHT_BITS)
     }

@@ -76,7 +76,9 @@ impl Graph {
         let chain = self.chains.get(number as usize)?;
         let (previous, start_sequence) = (*chain.segments.last()?, chain.length);
         let peer = &mut self.chains[previous.peer.actor as usize];
-        if peer.actor != parent.actor || parent.sequence >= peer.length {
+        if self.actors[previous.peer.actor as usize] != parent.actor
+            || parent.sequence >= peer.length
+        {
             return None;
         }
         let segment = peer.segments[peer.find_segment(parent.sequence)];
@@ -212,8 +214,8 @@ impl Graph {
     #[inline(never)]
     fn add_chain(&mut self, actor: ActorId) {
         self.actor_numbers.insert(actor, self.chains.len() as u32);
+        self.actors.push(actor);
         self.chains.push(Chain {
-            actor,
             length: 0,
             is_tip: false,
             is_tip_candidate: false,

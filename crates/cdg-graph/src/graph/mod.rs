@@ -84,7 +84,6 @@ impl Segment {
 
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Chain {
-    actor: ActorId,
     length: u32,
     /// Whether the last delta has no children.
     is_tip: bool,
@@ -133,6 +132,8 @@ pub struct Graph {
     chains: Vec<Chain>,
     /// One for each chain.
     bounds: Vec<ActorBounds>,
+    /// One for each chain. A difference of two versions reads many, which fit in the CPU cache apart from the chains.
+    actors: Vec<ActorId>,
     actor_numbers: FxHashMap<ActorId, u32>,
     labels: LabelArena,
     groups: GroupGraph,
@@ -179,7 +180,7 @@ impl Graph {
     pub fn list_actors(
         &self,
     ) -> impl ExactSizeIterator<Item = (ActorId, u32)> + DoubleEndedIterator + '_ {
-        self.chains.iter().map(|chain| (chain.actor, chain.length))
+        std::iter::zip(&self.actors, &self.chains).map(|(&actor, chain)| (actor, chain.length))
     }
 
     #[inline]
@@ -215,10 +216,10 @@ impl Graph {
         let chains = self
             .tip_candidates
             .iter()
-            .map(|&number| &self.chains[number as usize]);
+            .map(|&number| (self.actors[number as usize], &self.chains[number as usize]));
         chains
-            .filter(|chain| chain.is_tip)
-            .map(|chain| DeltaId::new(chain.actor, chain.length - 1))
+            .filter(|(_, chain)| chain.is_tip)
+            .map(|(actor, chain)| DeltaId::new(actor, chain.length - 1))
             .collect()
     }
 
@@ -362,7 +363,7 @@ impl Graph {
     #[inline]
     pub fn diff_clocks(&self, from: Clock, to: Clock, mut visit: impl FnMut(ActorId, u32, u32)) {
         from.diff(&self.labels, to, None, |actor, from_count, to_count| {
-            visit(self.chains[actor as usize].actor, from_count, to_count)
+            visit(self.actors[actor as usize], from_count, to_count)
         });
     }
 
@@ -379,9 +380,7 @@ impl Graph {
             &self.labels,
             to,
             Some(actors),
-            |actor, from_count, to_count| {
-                visit(self.chains[actor as usize].actor, from_count, to_count)
-            },
+            |actor, from_count, to_count| visit(self.actors[actor as usize], from_count, to_count),
         );
     }
 
