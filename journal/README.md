@@ -25,6 +25,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [The index under the memory budget](paged-index.md)
 - [Text outside the pieces, and one memory budget](paged-text.md)
 - [What reading all files costs a replica](replica-read-cost.md)
+- [A storm replica's page faults and stalls](replica-page-faults.md)
 - [Reading a snapshot without loading it](reading-snapshots.md)
 - [The cost of each short run](short-runs.md)
 - [When snapshots are written](snapshot-scheduling.md)
