@@ -9,7 +9,7 @@ do; without it the replica never has time to prepare. Faults were attributed wit
 The machine's load was 60 to 100, which varies CPU times by 30%, so single changes are judged by their functions' shares, in a build without LTO. First accesses are cheap
 on this machine, so it shows their number and not their cost.
 
-## Where it went (0e4a1620's engine)
+## Where it went before these changes
 
 | Until rejoin | CPU ms | MiB first touched |
 | --- | --- | --- |
@@ -28,7 +28,7 @@ The release build takes 1,000 ms in all. Only zstd, with a tenth, has more than 
 | A thread of low priority faults the heap in, up to 192 MiB resident, once the nodes report mergers: memory first touched by the other threads | 272 MiB | 96 MiB |
 | A purge delay of 10 s, not 1 s: faults until the confirmation, without huge pages; with them | 76,800; 4,000 to 14,000 | 59,000; 400 |
 | Payloads are joined in one aligned buffer and hashed there, and commits from 64 KiB on bypass the page cache: write calls; `pwrite`; CRC-32 | 1,134; 31 to 39 ms; 33 to 38 ms | 319; 11 to 13; 18 |
-| The count of deltas with an uploader is kept, not summed at each commit | 9 ms | 0 |
+| The count of deltas with an uploader is kept, not summed at each commit | Not measured alone | |
 | The view's insertions are sorted for each actor, and spans are located in batches | 180 ms | 130 to 150 |
 | UTF-8 validation with SIMD | 18 ms | Under 5 |
 | Queueing a run changes no reference count | 33 ms | 33: the atomic instruction had only collected the wait for earlier stores |
