@@ -29,6 +29,7 @@ mod refusal;
 mod request;
 mod restoration;
 mod server_frame;
+mod shared_parents;
 pub mod slicing;
 mod summary;
 pub mod timeline;

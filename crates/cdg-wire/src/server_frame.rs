@@ -16,6 +16,7 @@ use crate::framing::{
 };
 use crate::negotiation::ClusterHash;
 use crate::range::{read_ranges, write_ranges};
+use crate::shared_parents::SharedParents;
 use crate::uploaders::{NameDecoder, NameEncoder};
 use crate::{
     ClusterIdentity, Cursor, Delegation, DeltaRanges, ItemContent, ItemHeader, MAX_OFFER_COUNT,
@@ -60,6 +61,7 @@ mod tag {
     pub const RESTORATIONS: u8 = 23;
     pub const BLOCK_REFERENCE: u8 = 80;
     pub const BLOCK: u8 = 81;
+    pub const RUNS_WITH_SHARED_PARENTS: u8 = 82;
 }
 
 /// How a client should reconnect if its host fails.
@@ -212,6 +214,9 @@ pub struct ServerEncoder {
     last_offset: u64,
     uploaders: NameEncoder,
     runs: StreamEncoder,
+    shared_parents: SharedParents,
+    /// That of the last [`ServerFrame::ClusterVersion`].
+    version: Version,
 }
 
 impl ServerEncoder {
@@ -351,9 +356,17 @@ impl ServerEncoder {
                 uploader,
                 runs,
             } => {
-                self.write_tagged_cursor(output, tag::RUNS, end);
+                let shortened = (self.version >= Version::V4)
+                    .then(|| self.shared_parents.remove_parents(runs))
+                    .flatten();
+                let tag = match shortened {
+                    Some(_) => tag::RUNS_WITH_SHARED_PARENTS,
+                    None => tag::RUNS,
+                };
+                self.write_tagged_cursor(output, tag, end);
                 self.uploaders.write_name(output, uploader);
-                self.runs.encode_runs(runs, output);
+                (self.runs).encode_runs(shortened.as_ref().unwrap_or(runs), output);
+                self.shared_parents.record_runs(runs);
             }
             ServerFrame::Skip { start_offset, end } => {
                 self.write_tagged_cursor(output, tag::SKIP, end);
@@ -392,6 +405,7 @@ impl ServerEncoder {
                 output.extend_from_slice(&hash.0);
             }
             ServerFrame::ClusterVersion(version) => {
+                self.version = *version;
                 output.extend([tag::CLUSTER_VERSION, version.0])
             }
             ServerFrame::Queued { position } => {
@@ -426,6 +440,7 @@ pub struct ClientDecoder {
     last_offset: u64,
     uploaders: NameDecoder,
     runs: StreamDecoder,
+    shared_parents: SharedParents,
 }
 
 impl ClientDecoder {
@@ -520,14 +535,21 @@ impl ClientDecoder {
                 usize::MAX,
                 |reader| Ok((reader.read_varint()?, read_ranges(reader)?)),
             )?),
-            tag::RUNS => ServerFrame::Runs {
-                end: self.read_cursor(reader)?,
-                uploader: self.uploaders.read_name(reader)?,
-                runs: self
-                    .runs
-                    .decode_runs(std::mem::take(reader).get_remaining())?
-                    .into(),
-            },
+            tag @ (tag::RUNS | tag::RUNS_WITH_SHARED_PARENTS) => {
+                let end = self.read_cursor(reader)?;
+                let uploader = self.uploaders.read_name(reader)?;
+                let mut runs = (self.runs).decode_runs(std::mem::take(reader).get_remaining())?;
+                match tag {
+                    tag::RUNS => self.shared_parents.record_runs(&runs),
+                    _ => self.shared_parents.restore_parents(&mut runs)?,
+                }
+                let runs = runs.into();
+                ServerFrame::Runs {
+                    end,
+                    uploader,
+                    runs,
+                }
+            }
             tag::SKIP => ServerFrame::Skip {
                 end: self.read_cursor(reader)?,
                 start_offset: reader.read_varint()?,
