@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use cdg_core::HeadViewStatus;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::Replica;
 use crate::Error;
@@ -10,46 +11,45 @@ use crate::Error;
 /// If the owner has run no background work for this long after a read, the next read or write confirms the view.
 const MAX_UNCONFIRMED_TIME: Duration = Duration::from_secs(10);
 
-/// Transcripts that arrive at this rate keep a core busy, so the merges wait for them.
-const MIN_BUSY_BYTES_PER_SECOND: f64 = 20e6;
-const RATE_WINDOW: Duration = Duration::from_millis(300);
-const MAX_TRANSCRIPT_DELAY: Duration = Duration::from_secs(5);
+/// For this long, the merges yield to the download of transcripts and to the machine's other processes.
+const MAX_YIELD_TIME: Duration = Duration::from_secs(6);
+/// A step that had less than half of a core is followed by a pause this many times as long as that excess.
+const BACKOFF_FACTOR: u32 = 8;
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
-/// Measures the download of transcripts, from the first step of background work on.
-struct TranscriptRate {
-    start_time: Instant,
-    /// When the present window began, and the pending bytes then.
-    window_start: (Instant, u64),
-    was_last_window_busy: bool,
+/// When background work may merge the next file. Other replicas on the machine may not be ready yet.
+struct ConfirmationSchedule {
+    yield_end_time: Instant,
+    next_step_time: Instant,
 }
 
-impl TranscriptRate {
-    fn new(now: Instant, pending_bytes: u64) -> Self {
+impl ConfirmationSchedule {
+    fn new(now: Instant) -> Self {
         Self {
-            start_time: now,
-            window_start: (now, pending_bytes),
-            was_last_window_busy: true,
+            yield_end_time: now + MAX_YIELD_TIME,
+            next_step_time: now,
         }
     }
 
-    /// Returns whether the merges should wait.
-    fn update(&mut self, now: Instant, pending_bytes: u64) -> bool {
-        let (window_time, window_bytes) = self.window_start;
-        if now >= window_time + RATE_WINDOW {
-            let min_bytes = MIN_BUSY_BYTES_PER_SECOND * (now - window_time).as_secs_f64();
-            self.was_last_window_busy =
-                window_bytes.saturating_sub(pending_bytes) as f64 >= min_bytes;
-            self.window_start = (now, pending_bytes);
-        }
-        pending_bytes > 0
-            && self.was_last_window_busy
-            && now < self.start_time + MAX_TRANSCRIPT_DELAY
+    fn is_step_due(&self, now: Instant, has_pending_transcripts: bool) -> bool {
+        now >= self.yield_end_time || now >= self.next_step_time && !has_pending_transcripts
     }
+
+    fn record_step(&mut self, start_time: Instant, end_time: Instant, cpu_time: Duration) {
+        let excess = (end_time - start_time).saturating_sub(2 * cpu_time);
+        self.next_step_time = end_time + (excess * BACKOFF_FACTOR).min(MAX_BACKOFF);
+    }
+}
+
+fn get_process_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime)
+        .try_into()
+        .unwrap_or_default()
 }
 
 #[derive(Default)]
 pub(super) struct HeadViewMonitor {
-    transcript_rate: Option<TranscriptRate>,
+    schedule: Option<ConfirmationSchedule>,
     /// The last refresh at which no read was unconfirmed.
     confirmed_time: Option<Instant>,
     has_reported_mismatch: bool,
@@ -72,12 +72,15 @@ impl Replica {
     /// As [`Self::confirm_head_view`], for one file. Returns false if there is none, or if it is too early.
     pub(crate) fn confirm_next_file_view(&mut self) -> Result<bool, Error> {
         let pending_bytes = self.get_store().get_counts()?.pending_transcript_bytes;
-        let (now, rate) = (Instant::now(), &mut self.head_view_monitor.transcript_rate);
-        let rate = rate.get_or_insert_with(|| TranscriptRate::new(now, pending_bytes));
-        if rate.update(now, pending_bytes) {
+        let (now, schedule) = (Instant::now(), &mut self.head_view_monitor.schedule);
+        let schedule = schedule.get_or_insert_with(|| ConfirmationSchedule::new(now));
+        if !schedule.is_step_due(now, pending_bytes > 0) {
             return Ok(false);
         }
+        let start_cpu_time = get_process_cpu_time();
         let result = self.document.confirm_next_file_view();
+        let cpu_time = get_process_cpu_time().saturating_sub(start_cpu_time);
+        schedule.record_step(now, Instant::now(), cpu_time);
         self.report_head_view_mismatch();
         Ok(result?)
     }
@@ -87,7 +90,7 @@ impl Replica {
         let confirmed_time = self.head_view_monitor.confirmed_time.get_or_insert(now);
         if status.unconfirmed_file_count == 0 {
             *confirmed_time = now;
-            self.head_view_monitor.transcript_rate = None;
+            self.head_view_monitor.schedule = None;
             return Ok(());
         }
         // On a busy machine the read itself can take longer than the limit.
@@ -132,18 +135,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn merges_wait_only_while_transcripts_arrive_quickly() {
+    fn merges_yield_to_transcripts_and_other_processes_for_a_bounded_time() {
         let start_time = Instant::now();
-        let mut rate = TranscriptRate::new(start_time, 900_000_000);
-        let mut is_waiting = |elapsed_ms, pending_mb: u64| {
-            let now = start_time + Duration::from_millis(elapsed_ms);
-            rate.update(now, pending_mb * 1_000_000)
-        };
-        assert!(is_waiting(100, 900), "the rate is unknown");
-        assert!(is_waiting(300, 880));
-        assert!(!is_waiting(600, 876), "the download is slow");
-        assert!(is_waiting(900, 850), "it has recovered");
-        assert!(!is_waiting(1000, 0), "it has ended");
-        assert!(!is_waiting(5000, 100), "the longest delay has passed");
+        let get_time = |elapsed_ms| start_time + Duration::from_millis(elapsed_ms);
+        let mut schedule = ConfirmationSchedule::new(start_time);
+        assert!(schedule.is_step_due(start_time, false));
+        assert!(!schedule.is_step_due(get_time(5900), true));
+        schedule.record_step(start_time, get_time(20), Duration::from_millis(10));
+        assert!(schedule.is_step_due(get_time(20), false));
+        schedule.record_step(get_time(20), get_time(120), Duration::from_millis(10));
+        assert!(!schedule.is_step_due(get_time(750), false));
+        assert!(schedule.is_step_due(get_time(760), false));
+        schedule.record_step(get_time(5000), get_time(5900), Duration::ZERO);
+        assert!(schedule.is_step_due(get_time(6000), true));
     }
 }
