@@ -1,11 +1,9 @@
 # A node that missed one token change accepts no user token while shard 0 is down
-- Status: open
-- Kind: other
-- Known issue: While shard 0 has no host, a node that was paused during the last creation or revocation of any token makes all user tokens wait, although a majority of the members confirms them. It does not count toward that majority either
-- Advice: Start one of the nodes of shard 0
+- Status: fixed
 - Scripts: `outdated_node_refuses_user_tokens`
 - Finder: a model that tested the documented promises on real processes
 - Symptom: Four of the five running nodes of seven accepted an older token, and the resumed node did not. After one of the four had restarted, no node did, although four had run since before the outage.
-- Cause: Not traced in the code. A restarted node copies the tokens from a peer, but a node with an outdated copy seems not to.
-- Fix: None yet. No revoked token was accepted.
-- Test: the scenario, an expected failure
+- Cause: A node copied the confirmed tokens from a peer only if it had never read the shard, because its own copy might be newer.
+- Invariant: A version that a majority has read lacks no revocation that had finished when the node asked. So it may replace any copy that was read before then.
+- Fix: The node copies that version, and then confirms none for others, as after a restart. Versions are random, so it cannot tell whether its own was the later one.
+- Test: the scenario

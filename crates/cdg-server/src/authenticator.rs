@@ -82,6 +82,8 @@ struct TokenCache {
     version: Option<Bytes>,
     /// The start of the last successful refresh.
     verified_time: Option<Instant>,
+    /// The end of the last successful refresh.
+    read_time: Option<Instant>,
     /// The start of the last confirmation by a majority of the members.
     confirmed_time: Option<Instant>,
 }
@@ -404,15 +406,18 @@ impl Authenticator {
         let Some((version, node_id)) = token_quorum::find_confirmed_version(client)? else {
             return Ok(());
         };
-        // What this node has read from the shard may be newer, so it is never replaced.
+        // The version lacks no revocation that had finished at `start_time`. A later read of the shard may
+        // have one that has finished since, so it is never replaced.
         let needs_copy = |cache: &TokenCache| {
-            cache.verified_time.is_none() && cache.version.as_deref() != version.as_deref()
+            cache.read_time < Some(start_time) && cache.version.as_deref() != version.as_deref()
         };
         let is_copy_needed = needs_copy(&self.cache.read());
         let copy = is_copy_needed.then(|| client.read_token_copy(node_id, true));
         let (copy, mut cache) = (copy.transpose()?.flatten(), self.cache.write());
         if let Some(copy) = copy.filter(|_| needs_copy(&cache)) {
             cache.replace_records(copy.records, copy.version.map(Bytes::from));
+            // Versions have no order, so this node may have read a later one, and must confirm none.
+            (cache.verified_time, cache.confirmed_time) = (None, None);
         }
         if cache.version.as_deref() == version.as_deref() {
             cache.confirmed_time = Some(start_time);
@@ -494,7 +499,7 @@ impl Authenticator {
             }
             None => {}
         }
-        cache.verified_time = Some(start_time);
+        (cache.verified_time, cache.read_time) = (Some(start_time), Some(Instant::now()));
         Ok(())
     }
 }

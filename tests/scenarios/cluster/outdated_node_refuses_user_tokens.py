@@ -5,7 +5,7 @@ die, and that node resumes. With --control, it is not paused.
 """
 
 # /// cases
-# default = { duration_s = 45, failure = "got .*'resumed': False, 'other': True" }
+# default = { duration_s = 45 }
 # ///
 
 import signal
