@@ -130,6 +130,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Sign-on and the audit log](sign-on-and-audit.md)
 - [Usage and retention](retention.md)
 - [Searching a project on the nodes](redaction-scan.md)
+- [Redaction at any size](redaction-sweep.md)
 - [Finding what to redact](redaction-search.md)
 - [Blobs that cannot be verified](unverified-blobs.md)
 

@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use super::blobs::{read_removal_ids, write_removal_id};
 use crate::store::{ReadError, ShardReader, WriteBatch};
+use crate::sweep_state::{Sweep, is_sweep_key};
 
 const KEY_PREFIX: u8 = b'f';
 const FORMAT_VERSION: u8 = 2;
@@ -281,7 +282,7 @@ fn compute_digest(fingerprints: &[Fingerprint]) -> TextHash {
 
 impl FingerprintSet {
     pub fn is_storage_key(key: &[u8]) -> bool {
-        key.first() == Some(&KEY_PREFIX)
+        key.first() == Some(&KEY_PREFIX) && !is_sweep_key(key)
     }
 
     pub fn read(
@@ -294,7 +295,7 @@ impl FingerprintSet {
     }
 
     /// Reads the fingerprints of the whole `project`, and those of `thread`.
-    pub(crate) fn read_scope(
+    pub fn read_scope(
         reader: &mut dyn ShardReader,
         shard: ShardId,
         project: &str,
@@ -304,6 +305,11 @@ impl FingerprintSet {
         let (mut fingerprints, _) = read_fingerprints(reader, shard, project, false)?;
         let thread = thread.map(ThreadName::as_str);
         fingerprints.retain(|stored| stored.thread.is_none() || stored.thread.as_deref() == thread);
+        let has_expired =
+            (fingerprints.iter()).any(|stored| (1..=unix_ms).contains(&stored.expiry_ms));
+        let sweep = has_expired.then(|| Sweep::read(reader, shard, project));
+        let unix_ms =
+            (sweep.transpose()?.flatten()).map_or(unix_ms, |sweep| unix_ms.min(sweep.start_ms));
         let [unexpired_digest, digest] = [0, unix_ms].map(|time_ms| {
             fingerprints.retain(|fingerprint| fingerprint.expiry_ms > time_ms);
             compute_digest(&fingerprints)
@@ -316,7 +322,7 @@ impl FingerprintSet {
         })
     }
 
-    /// Lists the projects that have an active fingerprint.
+    /// Lists the projects that have an active fingerprint or an unfinished sweep.
     pub fn list_projects(
         reader: &mut dyn ShardReader,
         shard: ShardId,
@@ -335,6 +341,8 @@ impl FingerprintSet {
                 true
             },
         )?;
+        projects.extend(Sweep::list_unfinished(reader, shard)?.into_keys());
+        projects.sort_unstable();
         projects.dedup();
         Ok(projects)
     }
@@ -388,7 +396,7 @@ impl FingerprintSet {
 
     /// Returns each fingerprinted text that `content` has in some encoding, with the user who
     /// redacted it. With `is_text`, `content` is UTF-8.
-    pub(crate) fn recover_texts(
+    pub fn recover_texts(
         &self,
         cluster: &ClusterId,
         content: &[u8],
@@ -503,8 +511,20 @@ impl FingerprintChange {
         let revision = of_text().map(|other| other.revision).max().unwrap_or(0);
         let removed = of_text().filter(|other| !is_active && other.thread != thread);
         let mut threads = Vec::from_iter(removed.map(|other| other.thread.clone()));
-        threads.push(thread);
         let mut batch = WriteBatch::default();
+        let is_renewal = of_text().any(|other| other.thread.is_none() && other.expiry_ms > unix_ms);
+        if is_active && thread.is_none() && !is_renewal {
+            // The key is secret, so that the generation tells nothing about the text.
+            let numbers = [revision, unix_ms, cluster.timeline].map(u64::to_le_bytes);
+            let input = [&hash[..], numbers.as_flattened()].concat();
+            let previous = Sweep::read(reader, shard, &project)?;
+            let sweep = Sweep {
+                generation: blake3::keyed_hash(&key, &input).as_bytes().as_chunks().0[0],
+                start_ms: previous.map_or(unix_ms, |previous| previous.start_ms.min(unix_ms)),
+            };
+            sweep.write_start(&mut batch, &project);
+        }
+        threads.push(thread);
         for thread in threads {
             let previous = of_text().find(|other| other.thread == thread);
             let mut removal_ids = (previous.filter(|previous| previous.expiry_ms > 0))

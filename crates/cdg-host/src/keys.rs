@@ -5,6 +5,7 @@
 //! 'd' thread                        the first actors of a deleted thread
 //! 'e' thread, "uk" project          see the module `retention`
 //! 'f' project (1 thread)? 0 hash    fingerprint of a secret
+//! 'f' 2 project                     the sweep for fingerprints: see the module `sweep_state`
 //! 'n' thread                        catalog record
 //! 't' thread 0 kind number          see ThreadKey; numbers are big-endian
 //! 't' thread 0 'p' item end_byte    piece of a large chunk
@@ -46,7 +47,7 @@ pub fn write_erasure_version(batch: &mut WriteBatch) {
 pub enum ThreadKey {
     /// The checkpoint of the index, with the number 0.
     Checkpoint = b'i',
-    /// The progress of the scan for fingerprints, with the number 0.
+    /// The progress of the scan for fingerprints, with the number 0, and its generation, with the number 1.
     ScanCheckpoint = b'j',
     /// A log entry, by its end offset.
     Entry = b'l',

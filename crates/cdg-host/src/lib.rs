@@ -57,6 +57,7 @@ mod secret_check;
 mod shard_host;
 mod shards;
 pub mod store;
+mod sweep_state;
 
 pub use self::blobs::{StoredBlob, is_blob_erasure_key, read_next_blobs};
 pub use self::config::{HostConfig, HostMetrics};
@@ -72,8 +73,9 @@ pub use self::outbox::HostOutput;
 pub use self::redaction::count_unfinished_redactions;
 pub use self::revision::{RevisionPage, RevisionRequest, ThreadRevision};
 pub use self::router::{Host, HostJob, HostJobResult};
-pub use self::scan_state::ScanState;
+pub use self::scan_state::{ScanState, ThreadPage};
 pub use self::shards::ShardRoute;
+pub use self::sweep_state::Sweep;
 
 /// Chosen by the driver, and never reused.
 pub type ConnectionId = u64;

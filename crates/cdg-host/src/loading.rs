@@ -20,6 +20,7 @@ use super::log_reader::LogReader;
 use super::migration::has_format_1_entries;
 use super::redaction_records::Redactions;
 use crate::store::{ReadError, ShardReader, WriteBatch};
+use crate::sweep_state::Coverage;
 
 /// The small keys of a thread.
 #[derive(Default)]
@@ -32,6 +33,7 @@ pub(super) struct Records {
     pub reader_version: Version,
     pub summary: Option<ThreadSummary>,
     pub blob_erasure_offsets: Vec<u64>,
+    pub coverage: Coverage,
     /// Only a leader reads them.
     pub fingerprints: FingerprintSet,
 }
@@ -113,6 +115,7 @@ pub(crate) fn read_thread(
     };
     let mut records = Records {
         summary,
+        coverage: Coverage::read(log.reader, log.shard, &log.name)?,
         ..read_records(log)?
     };
     if is_leader && index.is_some() {

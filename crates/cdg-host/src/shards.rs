@@ -35,12 +35,14 @@ pub struct ShardRoute {
 pub(crate) enum Completion {
     /// Commit the thread's oldest pending write.
     Thread(ThreadId),
-    /// Answer request `id`, for a fingerprint.
+    /// Check later uploads for the fingerprint that request `id` has written.
     Fingerprint {
         connection: ConnectionId,
         id: u64,
         project: String,
     },
+    /// Answer that request, because the uploads that were not checked for its fingerprint are applied.
+    UncheckedUploads { connection: ConnectionId, id: u64 },
     /// Answer request `id`, for the shard's oldest pending deletion of a thread.
     Deletion { connection: ConnectionId, id: u64 },
     /// End a write of the sweeper: the change of a policy by `request`, or the shard's oldest pending deletion.

@@ -315,6 +315,11 @@ impl Node {
         }
     }
 
+    /// See [`cdg_host::Host::take_scan_requests`].
+    pub fn take_scan_requests(&mut self) -> Vec<ThreadName> {
+        Vec::from_iter(self.engine.host.take_scan_requests())
+    }
+
     /// For administration: membership, forced recovery and conditions.
     pub fn get_replication(&mut self) -> &mut Replication {
         &mut self.engine.replication

@@ -176,7 +176,7 @@ impl Authenticator {
         let drill_token = token.strip_prefix(DRILL_TOKEN_PREFIX);
         let token = drill_token.unwrap_or(token);
         let credential = self.verifiers.verify_token(token);
-        let is_node = matches!(credential, Ok(Credential::Node));
+        let is_node = matches!(credential, Ok(Credential::Node | Credential::Scanner));
         // The refusal is temporary, so that the client continues with its other servers.
         if self.is_drill != drill_token.is_some() && !is_node {
             return Err(create_retry_refusal(match self.is_drill {
@@ -192,6 +192,7 @@ impl Authenticator {
             Credential::Node => {
                 return Ok(Grant::new_permanent(Identity::new_admin(NODE_USER).into()));
             }
+            Credential::Scanner => return Ok(Grant::new_permanent(Identity::new_scanner().into())),
             Credential::Stored { hash, advice } => {
                 return match (self.verify_stored_token(hash).await, advice) {
                     (Err(Refusal::Unauthorized(reason)), Some(advice)) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cdg_host::count_unfinished_redactions;
+use cdg_host::{Sweep, count_unfinished_redactions};
 
 use crate::http::HttpContext;
 use crate::redaction::count_scanned_copies;
@@ -18,7 +18,7 @@ pub(crate) async fn count_pending_erasures(context: &HttpContext) -> u64 {
     (stored_count.ok().flatten().unwrap_or(1) + viewer_count) as u64
 }
 
-/// An erasure passes from the log to a rewrite, and then to the storage and the index. One call of
+/// An erasure passes from a sweep to the log, to a rewrite, and then to the storage and the index. One call of
 /// the node reads all of those stages, so that none is missed between two.
 async fn count_stored_erasures(context: &HttpContext) -> Option<usize> {
     let config = context.threads.get_config();
@@ -38,6 +38,7 @@ async fn count_stored_erasures(context: &HttpContext) -> Option<usize> {
     let count_all = move || {
         let counts = readers.into_iter().map(|(shard, mut reader)| {
             count_unfinished_redactions(&mut reader, shard).unwrap_or(1)
+                + Sweep::list_unfinished(&mut reader, shard).map_or(1, |sweeps| sweeps.len())
         });
         node_count + counts.sum::<usize>() + count_scanned_copies(&data_directory)
     };

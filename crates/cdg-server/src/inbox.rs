@@ -3,14 +3,14 @@
 //! Replication events overtake client events, so a backlog of uploads delays neither heartbeats nor
 //! commits. An event with a payload holds a semaphore permit for its bytes, which bounds the queue.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cdg_host::ConnectionId;
 use cdg_host::store::{ReadError, ShardReader};
-use cdg_node::{JobResult, Node, NodeId, ShardId, ShardRequest, ShardResponse};
+use cdg_node::{JobResult, Node, NodeId, ShardId, ShardRequest, ShardResponse, SnapshotReader};
 use cdg_wire::{ClientFrame, Identity, Refusal};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -139,19 +139,37 @@ impl Inbox {
         shard: ShardId,
         read: impl FnOnce(&mut dyn ShardReader) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let reader = self.call_node(move |node| {
-            (node.is_readable(shard) && !node.lacks_replica(shard))
-                .then(|| node.create_reader(shard))
+        let mut reader = self.create_readers([shard].into()).await?.remove(0).1;
+        run_read(move || read(&mut reader)).await
+    }
+
+    /// As [`Self::read_shard`], for each of `shards`.
+    pub async fn read_shards<T: Send + 'static>(
+        &self,
+        shards: BTreeSet<ShardId>,
+        read: impl Fn(&mut dyn ShardReader, ShardId) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<BTreeMap<ShardId, T>, Refusal> {
+        let readers = self.create_readers(shards).await?.into_iter();
+        let results =
+            readers.map(move |(shard, mut reader)| Ok((shard, read(&mut reader, shard)?)));
+        run_read(move || results.collect()).await
+    }
+
+    async fn create_readers(
+        &self,
+        shards: BTreeSet<ShardId>,
+    ) -> Result<Vec<(ShardId, SnapshotReader)>, Refusal> {
+        let readers = self.call_node(move |node| {
+            let create_reader = |shard| match node.is_readable(shard) && !node.lacks_replica(shard)
+            {
+                true => Ok((shard, node.create_reader(shard))),
+                false => Err(create_retry_refusal(format!(
+                    "this node has no complete replica of shard {shard}"
+                ))),
+            };
+            shards.into_iter().map(create_reader).collect()
         });
-        let Some(mut reader) = reader.await? else {
-            return Err(create_retry_refusal(format!(
-                "this node has no complete replica of shard {shard}"
-            )));
-        };
-        match tokio::task::spawn_blocking(move || read(&mut reader)).await {
-            Ok(result) => Ok(result?),
-            Err(error) => Err(create_retry_refusal(error.to_string())),
-        }
+        readers.await?
     }
 
     /// Whether the change feed had a mark for every write of `shard`, at all times since `feed_term` was read.
@@ -165,6 +183,15 @@ impl Inbox {
         let (reply, result) = oneshot::channel();
         self.push_event(Event::Request { request, reply });
         wait_for_reply(result).await?
+    }
+}
+
+async fn run_read<T: Send + 'static>(
+    read: impl FnOnce() -> Result<T, ReadError> + Send + 'static,
+) -> Result<T, Refusal> {
+    match tokio::task::spawn_blocking(read).await {
+        Ok(result) => Ok(result?),
+        Err(error) => Err(create_retry_refusal(error.to_string())),
     }
 }
 

@@ -12,6 +12,8 @@ pub(crate) const SIGN_ON_TOKEN_PREFIX: &str = "cdg_s1_";
 /// Precedes the token of a client that asks for a restore drill.
 pub const DRILL_TOKEN_PREFIX: &str = "drill-";
 const NODE_TOKEN_SEPARATOR: &str = "+";
+/// Follows the node token of a scan worker. To release 0.3.1 it is a second token, which it ignores.
+pub(crate) const SCANNER_TOKEN_SUFFIX: &str = "+scanner";
 
 /// The key whose possession makes a process a member of the cluster. It is never transmitted.
 #[derive(Clone, Serialize, Deserialize)]

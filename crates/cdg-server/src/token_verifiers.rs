@@ -4,11 +4,13 @@ use cdg_wire::ThreadName;
 
 use crate::TokenHash;
 use crate::delegated_tokens::{Claims, TokenSigner};
-use crate::secret::{MemberSecrets, SIGN_ON_TOKEN_PREFIX};
+use crate::secret::{MemberSecrets, SCANNER_TOKEN_SUFFIX, SIGN_ON_TOKEN_PREFIX};
 
 /// What a token proves.
 pub(crate) enum Credential {
     Node,
+    /// The scan worker of a node.
+    Scanner,
     /// It has the access of the stored or configured token with `hash`, if that is valid.
     Stored {
         hash: TokenHash,
@@ -28,10 +30,14 @@ struct NodeTokens(Vec<TokenHash>);
 
 impl TokenVerifier for NodeTokens {
     fn verify_token(&self, token: &str) -> Option<Result<Credential, &'static str>> {
+        let (token, credential) = match token.strip_suffix(SCANNER_TOKEN_SUFFIX) {
+            Some(token) => (token, Credential::Scanner),
+            None => (token, Credential::Node),
+        };
         let mut hashes = TokenHash::compute_alternatives(token);
         hashes
             .any(|hash| self.0.contains(&hash))
-            .then_some(Ok(Credential::Node))
+            .then_some(Ok(credential))
     }
 }
 

@@ -169,6 +169,12 @@ impl<T: Into<String>> From<T> for Cause {
 }
 
 impl SyncError {
+    /// Whether the host withholds earlier content until it has searched that for a redacted text.
+    pub fn is_pending_scan(&self) -> bool {
+        matches!(self, Self::Unavailable(_))
+            && self.to_string().contains(cdg_wire::PENDING_SCAN_REASON)
+    }
+
     /// Returns the error for a server that breaks the protocol. Another node may do better.
     pub fn from_protocol_violation(description: impl std::fmt::Display) -> Self {
         let description = description.to_string();

@@ -175,6 +175,13 @@ pub enum ClientOutput {
     },
 }
 
+impl SyncStatus {
+    /// A host that withholds content still opens sessions and accepts uploads, so neither ends that error.
+    fn clear_session_error(&mut self) {
+        self.last_error.take_if(|error| !error.is_pending_scan());
+    }
+}
+
 /// The input methods only record. In each turn, the driver passes inputs, calls [`Self::advance`],
 /// drains [`Self::poll_output`], and sleeps until an input arrives or [`Self::get_deadline_ms`].
 pub struct SyncClient {
@@ -639,6 +646,11 @@ impl SyncClient {
                 session.get_progress(),
                 &status,
             )?;
+            if self.requests.is_empty() {
+                self.status
+                    .last_error
+                    .take_if(|error| error.is_pending_scan());
+            }
         }
         if let Some(session) = &mut self.session {
             self.requests.send_barrier(&mut session.socket);
@@ -684,9 +696,11 @@ impl SyncClient {
             match session.commit_inbox(now_ms, store) {
                 Ok(delta_count) => {
                     self.status.downloaded_count += delta_count;
-                    self.status
-                        .last_error
-                        .take_if(|error| matches!(error, SyncError::Storage(_)));
+                    let has_live_progress = delta_count > 0 && self.requests.is_empty();
+                    self.status.last_error.take_if(|error| {
+                        matches!(error, SyncError::Storage(_))
+                            || (has_live_progress && error.is_pending_scan())
+                    });
                 }
                 // The session keeps what it has received, so a full disk costs no second download.
                 Err(error @ SyncError::Storage(_)) => {

@@ -328,8 +328,8 @@ impl Session {
                     is_appended,
                 } => {
                     let sent = self.uploader.handle_acknowledgement(is_appended)?;
-                    (status.uploaded_count, status.last_error) =
-                        (status.uploaded_count + sent.get_uploaded_count(), None);
+                    status.uploaded_count += sent.get_uploaded_count();
+                    status.clear_session_error();
                     self.inbox.add_acknowledged(cursor, sent, is_appended);
                     transport.record_upload_progress();
                 }
@@ -465,7 +465,8 @@ impl Session {
         self.uploader
             .handle_opened(info.user, info.has_write_role, self.thread.get_project());
         (self.is_open, self.failover_hint) = (true, info.hint);
-        (status.timeline, status.last_error) = (timeline, None);
+        status.timeline = timeline;
+        status.clear_session_error();
         status.has_write_role = info.has_write_role;
         Ok(())
     }

@@ -21,6 +21,8 @@ pub const DELEGATED_TOKEN_PREFIX: &str = "cdg_d1_";
 
 /// The user of the requests that a node makes on its own behalf.
 pub const NODE_USER: &str = "node";
+/// The key of a role that marks the scan worker. No project has this name.
+const SCANNER_KEY: &str = "\0scanner";
 
 /// Each role includes the ones before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -99,6 +101,17 @@ impl Identity {
             true => Ok(()),
             false => self.check_role(thread.get_project(), role),
         }
+    }
+
+    /// Returns the identity of a node's scan worker, which also reads what waits for a scan.
+    pub fn new_scanner() -> Self {
+        let mut identity = Self::new_admin(NODE_USER);
+        identity.roles.insert(SCANNER_KEY.into(), AccessRole::Read);
+        identity
+    }
+
+    pub fn is_scanner(&self) -> bool {
+        self.is_node() && self.roles.contains_key(SCANNER_KEY)
     }
 
     pub fn is_node(&self) -> bool {

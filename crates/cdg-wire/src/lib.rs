@@ -58,7 +58,7 @@ pub use range::{
     DeltaRange, DeltaRanges, count_deltas, read_actor, read_ranges, write_actor, write_ranges,
 };
 pub use receipt::{BlobKind, BlobReceipt, ReceiptKeys};
-pub use refusal::Refusal;
+pub use refusal::{PENDING_SCAN_REASON, Refusal};
 pub use request::{Request, Response, ThreadSummary};
 pub use restoration::Restoration;
 pub use server_frame::{ClientDecoder, FailoverHint, ServerEncoder, ServerFrame, SessionInfo};

@@ -2,6 +2,9 @@
 
 use cdg_delta::DecodeError;
 
+/// Part of the reason of each refusal that waits for the scan after a redaction.
+pub const PENDING_SCAN_REASON: &str = "is being searched for a redacted text";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("redirected to {address}")]

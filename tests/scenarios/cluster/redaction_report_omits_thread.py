@@ -13,12 +13,23 @@ import os
 import signal
 import subprocess
 
-from support.case import CDG, IS_CONTROL, ROOT, require_trigger, run_comparison, wait_until
-from support.node_faults import download_messages, start_cluster, upload_message
+from support.case import (
+    CDG,
+    IS_CONTROL,
+    ROOT,
+    require_trigger,
+    run_comparison,
+    wait_until,
+)
+from support.node_faults import start_cluster, upload_message
 from support.replicas import Replica
 
 SECRET = "made-up-secret-4f9a1c77"
 THREADS = [f"web/thread-{index:02}" for index in range(60)]
+
+
+def has_secret(replica):
+    return SECRET in str(replica.call_method("list_messages"))
 
 
 def compute_results():
@@ -35,9 +46,14 @@ def compute_results():
     require_trigger(wait_until(lambda: cluster.find_host(THREADS[0]) is host), "another host")
     for thread in THREADS:
         assert not upload_message(ROOT, cluster.variables, thread, f"copy of {SECRET}")
-    observer = Replica(ROOT / "observer", THREADS[-1], cluster.variables)
-    observer.call_method("sync")
-    observer.call_method("connect")
+    # A download would make the host scan its thread at once, which a live replica does not.
+    observers = [
+        Replica(ROOT / name.replace("/", "-"), name, cluster.variables)
+        for name in (THREADS[0], THREADS[-1])
+    ]
+    for observer in observers:
+        observer.call_method("sync")
+        observer.call_method("connect")
     replica = Replica(ROOT / "store", "web/current", cluster.variables)
     replica.call_method("append_message", role="user", text=f"use {SECRET}")
     replica.kill_process()
@@ -48,15 +64,10 @@ def compute_results():
         text=True,
     )
     # The search starts with the newest thread.
-    assert wait_until(lambda: SECRET not in str(observer.call_method("list_messages")), 60, 0.001)
+    assert wait_until(lambda: not has_secret(observers[-1]), 60, 0.001)
     command.send_signal(signal.SIGSTOP)
-    require_trigger(
-        SECRET in "".join(download_messages(ROOT, cluster.variables, THREADS[0])),
-        "the search ended before the command was paused",
-    )
-    assert wait_until(
-        lambda: SECRET not in "".join(download_messages(ROOT, cluster.variables, THREADS[0])), 60
-    )
+    require_trigger(has_secret(observers[0]), "the search ended before the command was paused")
+    assert wait_until(lambda: not has_secret(observers[0]), 60)
     host.kill_process()
     command.send_signal(signal.SIGCONT)
     report = command.communicate(timeout=300)[0]

@@ -76,7 +76,7 @@ impl Redactor<'_> {
             threads.extend(self.open_other_threads(&name, layout)?);
         }
         self.download_threads(&mut threads);
-        if project_text.is_some() {
+        if project_text.is_some() && !self.request.is_detached {
             self.announce_threads(name.get_project(), &threads);
         }
         let mut threads = self.redact_stored_threads(threads)?;
@@ -84,8 +84,13 @@ impl Redactor<'_> {
         self.update_files(layout.as_ref());
         let mut has_fingerprint = false;
         if let Some(text) = project_text {
-            for part in split_text(&text) {
-                has_fingerprint |= self.redact_remote_threads(part, name.get_project(), &threads);
+            let (project, parts) = (name.get_project(), split_text(&text));
+            if self.request.is_detached {
+                has_fingerprint = self.start_sweep(project, &parts);
+            } else {
+                for part in parts {
+                    has_fingerprint |= self.redact_remote_threads(part, project, &threads);
+                }
             }
         } else if let Some(thread) = threads.first() {
             has_fingerprint = self.add_thread_fingerprint(thread)?;

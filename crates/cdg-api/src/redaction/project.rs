@@ -2,6 +2,8 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cdg_client::sync::{RequestClient, SyncError};
@@ -19,6 +21,10 @@ use super::redactor::Redactor;
 use super::request::Target;
 use super::syncing::{DownloadStatus, StoredThread};
 use super::text_parts::split_text;
+
+const MAX_ANNOUNCED_THREAD_COUNT: usize = 1000;
+/// The secret is served during the search for replacements, so that ends after this time.
+const REPLACEMENT_SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 
 fn describe_fingerprint_error(error: anyhow::Error) -> String {
     format!("later uploads will not be searched: {error:#}")
@@ -52,13 +58,17 @@ impl Redactor<'_> {
 
     /// Names the threads on this disk, and then the others, newest first.
     pub(super) fn announce_threads(&self, project: &str, stored_threads: &[StoredThread]) {
-        let list_threads =
-            || -> Result<_> { Ok(self.connect_client()?.list_threads(project, usize::MAX)?) };
+        let list_threads = || -> Result<_> {
+            Ok(self
+                .connect_client()?
+                .list_threads(project, MAX_ANNOUNCED_THREAD_COUNT)?)
+        };
         // The search reports an unreachable cluster.
         let mut remote_threads = match stored_threads.iter().any(StoredThread::is_unavailable) {
             true => Vec::new(),
             false => list_threads().unwrap_or_default(),
         };
+        let is_truncated = remote_threads.len() >= MAX_ANNOUNCED_THREAD_COUNT;
         remote_threads.sort_by_key(|thread| Reverse(thread.created_ms));
         let mut names = Vec::from_iter(
             stored_threads
@@ -73,6 +83,9 @@ impl Redactor<'_> {
         names
             .iter()
             .for_each(|name| (self.notify)(&format!("  {name:?}")));
+        if is_truncated {
+            (self.notify)("  and all others of the project");
+        }
     }
 
     /// Asks the nodes which imported characters a replacement has reused in the project of `store`.
@@ -84,10 +97,16 @@ impl Redactor<'_> {
         };
         let name: ThreadName = store.get_thread().parse()?;
         let (text, mut client) = (text.clone(), self.connect_client()?);
+        let (deadline, mut is_incomplete) = (Instant::now() + REPLACEMENT_SEARCH_TIMEOUT, false);
         let mut receive_report = |report: ThreadReport| {
             if !report.reused_blob_ranges.is_empty() {
                 self.reused_blob_ranges.extend(&report.reused_blob_ranges);
                 self.report.add_thread(report);
+            }
+            is_incomplete = Instant::now() >= deadline;
+            match is_incomplete {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
             }
         };
         for part in split_text(&text) {
@@ -103,7 +122,24 @@ impl Redactor<'_> {
             )
             .context("the cluster was not searched for replacements of the text")?;
         }
+        ensure!(
+            !is_incomplete,
+            "not all threads were searched for replacements within {REPLACEMENT_SEARCH_TIMEOUT:?}; \
+             one that reuses imported characters of the text now shows placeholders for them"
+        );
         Ok(())
+    }
+
+    /// Gives the cluster the fingerprints of `parts`, which starts its sweep. Returns whether all were set.
+    pub(super) fn start_sweep(&mut self, project: &str, parts: &[&str]) -> bool {
+        let result = (parts.iter()).try_for_each(|part| self.add_fingerprint(project, None, part));
+        self.report.erasure_pending = result.is_ok();
+        self.report.failures.extend(result.err().map(|error| {
+            format!(
+                "the threads of project {project:?} on the cluster still serve the text: {error:#}"
+            )
+        }));
+        self.report.erasure_pending
     }
 
     /// Has the nodes redact `text` in the threads of which this disk has no complete copy. Returns whether
@@ -128,31 +164,24 @@ impl Redactor<'_> {
         let local_ranges = self.blob_ranges.iter().filter(|_| self.request.is_dry_run);
         let mut covered_blobs = BTreeSet::from_iter(local_ranges.map(|range| range.blob));
         let mut are_threads_searched = true;
-        let mut run_search = |blob_ranges, on_start: &mut dyn FnMut()| -> Result<()> {
+        // The search lists its threads after the fingerprint is set, so each upload is either searched
+        // or checked by the host.
+        let result = self.connect_client().and_then(|mut client| {
             Ok(search_project(
-                &mut self.connect_client()?,
+                &mut client,
                 &Search::new(project, text, self.request.is_dry_run),
                 &searched_threads,
-                blob_ranges,
-                on_start,
+                self.blob_ranges.clone(),
+                || fingerprint_result = Some(set_fingerprint()),
                 |thread| {
                     let ranges = thread.blob_ranges.iter().chain(&thread.reused_blob_ranges);
                     covered_blobs.extend(ranges.map(|range| range.blob));
                     are_threads_searched &= thread.is_searched();
                     report.add_thread(thread);
+                    ControlFlow::Continue(())
                 },
             )?)
-        };
-        let mut result = run_search(self.blob_ranges.clone(), &mut || {
-            fingerprint_result = Some(set_fingerprint())
         });
-        // The first search starts before the fingerprint, so an upload in between is neither searched
-        // nor checked by the host. A search that starts after it covers those uploads and new threads.
-        // It gets no `blob_ranges`, because each thread that shares them would get a duplicate redaction.
-        if result.is_ok() && !self.request.is_dry_run && matches!(fingerprint_result, Some(Ok(())))
-        {
-            result = run_search(BTreeSet::new(), &mut || ());
-        }
         let fingerprint_result = fingerprint_result.unwrap_or_else(set_fingerprint);
         let has_fingerprint = fingerprint_result.is_ok();
         if let Err(error) = fingerprint_result {
@@ -233,6 +262,9 @@ impl Redactor<'_> {
             None => client.set_fingerprint(project, text, true)?,
         }
         if (self.request.get_text()).is_none_or(|whole| whole.ends_with(text)) {
+            if thread.is_none() {
+                (self.notify)("The cluster no longer serves the text, and has started to erase it");
+            }
             (self.notify)(
                 "For 90 days the cluster erases the text in later uploads; --allow ends that",
             );

@@ -17,6 +17,8 @@ pub struct Report {
     /// The redaction deltas of the current thread; absent in a dry run.
     pub version: Option<Frontier>,
     pub acknowledged: bool,
+    /// Whether the cluster has stopped serving the text, and has yet to erase it in the other threads.
+    pub erasure_pending: bool,
     pub searched_thread_count: usize,
     #[serde(skip)]
     searched_threads: BTreeSet<String>,
@@ -112,7 +114,13 @@ impl Report {
             "{} characters and {} blobs",
             self.character_count, self.blob_count
         );
-        if !self.has_stored_matches() {
+        if self.erasure_pending {
+            writeln!(
+                output,
+                "Redacted {amount} in the local threads. The cluster no longer serves the text, but has not \
+                 erased it yet; repeat the command without --no-wait to complete that"
+            )
+        } else if !self.has_stored_matches() {
             Ok(())
         } else if is_dry_run {
             writeln!(output, "Would redact {amount}")

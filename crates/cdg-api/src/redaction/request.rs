@@ -17,6 +17,8 @@ pub struct Request {
     /// Whether [`Target::Text`] is searched only in the current thread, instead of its project.
     pub is_thread_only: bool,
     pub is_dry_run: bool,
+    /// Whether to return once the cluster has stopped serving [`Target::Text`], before it is erased there.
+    pub is_detached: bool,
 }
 
 pub enum Target {

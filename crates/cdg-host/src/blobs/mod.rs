@@ -88,6 +88,7 @@ enum Requester {
         /// Another node uploads blobs only to migrate them.
         is_node: bool,
         is_administrator: bool,
+        is_scanner: bool,
     },
     Migration,
     Relocation,
@@ -311,6 +312,7 @@ impl BlobService {
             may_forward: !state.is_final,
             is_node: state.identity.is_node(),
             is_administrator: state.identity.has_role(&project, AccessRole::Admin),
+            is_scanner: state.identity.is_scanner(),
         };
         let piece_count = operations
             .iter()
@@ -548,6 +550,13 @@ impl BlobService {
             cluster,
             unix_ms: context.get_unix_ms(),
             collected_results: self.result_queries.get_results(cluster.timeline),
+            needs_secret_check: matches!(
+                requester,
+                Requester::Client {
+                    is_scanner: false,
+                    ..
+                }
+            ),
             is_administrator: matches!(
                 requester,
                 Requester::Client {

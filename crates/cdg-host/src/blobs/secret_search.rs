@@ -34,8 +34,13 @@ impl<'a> SecretSearch<'a> {
         }
     }
 
+    /// The size of the longest text in any encoding.
+    pub fn get_max_match_bytes(&self) -> usize {
+        MAX_ENCODING_FACTOR * self.set.get_max_text_bytes().unwrap_or(0)
+    }
+
     pub fn add_piece(&mut self, content: &[u8]) {
-        let overlap_bytes = MAX_ENCODING_FACTOR * self.set.get_max_text_bytes().unwrap_or(0);
+        let overlap_bytes = self.get_max_match_bytes();
         self.window
             .drain(..self.window.len().saturating_sub(overlap_bytes));
         self.window.extend(content);

@@ -83,6 +83,8 @@ pub(super) struct Download {
     pub thread: ThreadId,
     pub kind: SessionKind,
     pub has_write_role: bool,
+    /// The scan worker also receives the entries that wait for it.
+    pub is_scanner: bool,
     pub credit: Credit,
     pub position: DownloadPosition,
     pub delivery: Delivery,
@@ -119,6 +121,7 @@ impl Download {
             thread,
             kind,
             has_write_role,
+            is_scanner: false,
             credit: Credit::new(is_relayed),
             position: DownloadPosition::default(),
             delivery: Delivery::default(),

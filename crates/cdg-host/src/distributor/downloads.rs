@@ -30,6 +30,7 @@ impl Distributor {
             let is_relayed = context.connections[&session.connection].is_relayed;
             Download::new(session.thread, kind, session.has_write_role, is_relayed)
         });
+        download.is_scanner = (context.connections[&session.connection].identity).is_scanner();
         match &session.request {
             DownloadRequest::Open(position) => download.position = *position,
             DownloadRequest::Fetch(request) => download.start_fetch(request),
@@ -93,6 +94,7 @@ impl Distributor {
         session.download.requested_offset = session.thread.index.committed.offset;
         session.send_restore_records();
         let thread = &threads[session.download.thread];
+        self.check_node_session(context, thread, connection)?;
         self.schedule_download(threads, connection);
         Ok(thread)
     }

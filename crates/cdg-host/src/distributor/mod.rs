@@ -15,6 +15,7 @@ mod reads;
 mod scheduler;
 mod streams;
 mod turns;
+mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -30,6 +31,7 @@ pub(crate) use self::reads::DownloadJobOutput;
 use self::reads::FollowerState;
 use self::scheduler::{DownloadScheduler, TranscriptHold};
 use self::streams::DownloadContext;
+use self::withholding::WithheldDownloads;
 use crate::config::HostConfig;
 use crate::context::Context;
 use crate::jobs::Job;
@@ -58,6 +60,7 @@ pub(crate) struct Distributor {
     credits: CreditPool,
     scheduler: DownloadScheduler,
     balancer: Balancer,
+    withheld: WithheldDownloads,
     jobs: VecDeque<Job<DownloadJobOutput>>,
 }
 
@@ -74,6 +77,7 @@ impl Distributor {
             credits: CreditPool::new(config),
             scheduler: DownloadScheduler::default(),
             balancer: Balancer::default(),
+            withheld: WithheldDownloads::default(),
             jobs: VecDeque::new(),
         }
     }
@@ -86,6 +90,7 @@ impl Distributor {
         self.credits.now_ms = context.now_ms;
         self.tracker.handle_tick(context.now_ms);
         self.balance_downloads(context, threads);
+        self.resume_withheld_downloads(context, threads);
     }
 
     pub fn get_cached_bytes(&self) -> usize {

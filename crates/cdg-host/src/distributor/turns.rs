@@ -34,6 +34,8 @@ enum ScheduleOutcome {
     Delegate(Stream),
     /// A block that the client has requested no longer exists.
     BlockChanged,
+    /// The next entry may hold a fingerprinted text.
+    Withheld,
 }
 
 impl DownloadContext<'_> {
@@ -92,7 +94,14 @@ impl DownloadContext<'_> {
         is_holding_transcripts: bool,
         sent_bytes: &mut usize,
     ) -> ScheduleOutcome {
+        let unscanned_end = match self.download.is_scanner {
+            true => 0,
+            false => self.thread.get_unscanned_end(),
+        };
         while let Some((id, location)) = self.download.get_requested_block() {
+            if location.offset < unscanned_end {
+                return ScheduleOutcome::Withheld;
+            }
             // The download may wait for this block in any queue, and other caches wait for it too.
             if priority == Priority::Small || *sent_bytes >= TURN_BYTES {
                 return ScheduleOutcome::Requeue(Priority::Files, 0);
@@ -115,6 +124,9 @@ impl DownloadContext<'_> {
                 Ok(entry) => entry,
                 Err(key) => return ScheduleOutcome::Read(key),
             };
+            if entry.start.offset < unscanned_end && stream != Stream::Redactions {
+                return ScheduleOutcome::Withheld;
+            }
             let (needed_priority, is_fan_out) = self.classify_download(stream, &entry);
             if is_fan_out && stream == Stream::Transcripts && is_holding_transcripts {
                 return ScheduleOutcome::Blocked;
@@ -238,7 +250,9 @@ impl Distributor {
             session.report_skipped_transcripts();
             session.download.is_scheduled = !matches!(
                 outcome,
-                ScheduleOutcome::Blocked | ScheduleOutcome::Requeue(Priority::Transcripts, _)
+                ScheduleOutcome::Blocked
+                    | ScheduleOutcome::Withheld
+                    | ScheduleOutcome::Requeue(Priority::Transcripts, _)
             );
             match outcome {
                 ScheduleOutcome::Blocked
@@ -257,6 +271,10 @@ impl Distributor {
                 }
                 ScheduleOutcome::Read(key) => {
                     self.request_read(context, threads, thread, key, connection)
+                }
+                ScheduleOutcome::Withheld => {
+                    session.download.read_result = Default::default();
+                    self.withhold_download(context, threads, connection)
                 }
                 ScheduleOutcome::BlockChanged => {
                     let reason = "a requested block was redacted or rewritten".into();

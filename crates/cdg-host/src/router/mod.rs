@@ -165,6 +165,11 @@ impl Host {
         self.dispatch_events();
     }
 
+    /// Returns the threads for whose scan a session has begun to wait since the last call.
+    pub fn take_scan_requests(&mut self) -> BTreeSet<ThreadName> {
+        self.distributor.take_scan_requests()
+    }
+
     /// Advances the monotonic time. Call it every 10 to 100 ms.
     pub fn handle_tick(&mut self, now_ms: u64) {
         let context = &mut self.context;

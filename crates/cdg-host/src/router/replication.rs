@@ -56,6 +56,7 @@ impl Host {
         for write in writes {
             context.admission.pending_bytes -= write.byte_count;
             if let Completion::Fingerprint { connection, id, .. }
+            | Completion::UncheckedUploads { connection, id }
             | Completion::Deletion { connection, id }
             | Completion::Retention {
                 request: Some((connection, id)),
@@ -84,7 +85,9 @@ impl Host {
         let Some(state) = self.context.shards.get(shard) else {
             return;
         };
-        if !state.is_leader {
+        let is_leader = state.is_leader;
+        (self.shard_host).update_coverage(&mut self.context, shard, batch);
+        if !is_leader {
             self.start_applied_validations(shard, batch);
             self.distributor
                 .handle_follower_write(&self.shard_host.threads, shard);
@@ -111,6 +114,10 @@ impl Host {
                     project,
                 } => {
                     self.shard_host.invalidate_fingerprints(shard, &project);
+                    let completion = Completion::UncheckedUploads { connection, id };
+                    context.propose_batch(shard, WriteBatch::default(), completion);
+                }
+                Completion::UncheckedUploads { connection, id } => {
                     context.answer_request(connection, id, Ok(Response::Done))
                 }
                 Completion::Retention {

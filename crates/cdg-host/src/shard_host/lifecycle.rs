@@ -91,6 +91,7 @@ impl ShardHost {
         (thread.missing_transcripts, thread.state_hashes) =
             (records.missing_transcripts, records.state_hashes);
         thread.reader_version = records.reader_version;
+        thread.install_coverage(records.coverage, is_leader);
         let waiters = thread.load_waiters.take();
         if is_leader {
             // The previous host may have stopped before it recorded the log's size.

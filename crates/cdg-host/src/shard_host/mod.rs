@@ -7,6 +7,7 @@
 mod backfills;
 mod commit;
 mod converted_threads;
+mod coverage;
 mod duplicates;
 mod events;
 mod joins;

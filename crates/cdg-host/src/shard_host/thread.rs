@@ -24,6 +24,7 @@ use crate::pieces::UploadedChunk;
 use crate::redaction_records::Redactions;
 use crate::restorations::Restorations;
 use crate::store::{MemoryShards, WriteBatch};
+use crate::sweep_state::Coverage;
 use crate::{ConnectionId, ThreadId};
 
 /// A superset of the active fingerprints of a thread.
@@ -51,6 +52,7 @@ pub(crate) struct Thread {
     /// The committed redactions.
     pub redactions: Redactions,
     pub(super) fingerprints: CachedFingerprints,
+    pub(super) coverage: Coverage,
     pub(super) items: ItemTable,
     /// The committed entries that lack their transcripts, by start offset.
     pub missing_transcripts: BTreeMap<u64, DeltaRanges>,
@@ -86,6 +88,7 @@ impl Thread {
             reader_version: Version::V3,
             redactions: Redactions::default(),
             fingerprints: CachedFingerprints::default(),
+            coverage: Coverage::default(),
             items: ItemTable::default(),
             missing_transcripts: BTreeMap::new(),
             restorations: Restorations::default(),

@@ -184,6 +184,9 @@ impl ShardHost {
         let user = UploaderRecord::new(user);
         let uploaders = Uploaders::from_records(&ranges, candidate.former_uploaders, &user);
         let entry = thread.index.append_entry(ranges, uploaders, chunk);
+        if thread.catalog.is_none() {
+            thread.write_initial_coverage(&mut batch);
+        }
         (thread.catalog)
             .get_or_insert_with(|| {
                 CatalogRecord::new(thread.name.clone(), &user.user, upload.time_ms)

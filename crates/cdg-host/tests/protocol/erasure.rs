@@ -317,6 +317,7 @@ fn a_scan_checkpoint_holds_until_the_thread_or_the_fingerprints_change() {
         let batch = state.build_checkpoint(&thread, delta_count, false);
         world.nodes[0].shards.apply(shard, &batch);
         set_fingerprint(&mut world, "secret-123");
+        crate::sweeps::finish_sweeps(&mut world);
         for (unix_ms, expected_bytes) in [(0, Some(10)), (u64::MAX, None)] {
             let state = read_state(&mut world, unix_ms);
             assert!(state.is_scanned && !state.has_gaps);
@@ -353,6 +354,7 @@ fn fingerprints_follow_the_clock_and_a_renewal_after_the_expiry_needs_another_sc
         };
         world.send_request("admin:write", request).unwrap();
         world.advance_time(100);
+        crate::sweeps::finish_sweeps(world);
         let state = ScanState::read(&mut world.nodes[0].shards, shard, &thread, day * DAY_MS);
         state.unwrap().unwrap()
     };
@@ -416,7 +418,7 @@ fn a_removal_covers_the_earlier_records_of_its_fingerprint() {
             let mut batch = WriteBatch::default();
             let result = world.nodes[0]
                 .shards
-                .scan(0, b"f", b"g", &mut |key, mut value| {
+                .scan(0, b"fproject", b"g", &mut |key, mut value| {
                     // Release 0.3 writes neither the revision nor the ID.
                     value.truncate(value.len() - if is_legacy { 33 } else { 0 });
                     batch.put(key.to_vec(), value);

@@ -20,6 +20,7 @@ mod retention;
 mod round_trips;
 mod secrets;
 mod sessions;
+mod sweeps;
 mod validation;
 mod versions;
 mod wire;

@@ -42,6 +42,7 @@ pub(crate) struct IndexService {
     node_id: NodeId,
     shard_count: u32,
     inbox: Arc<Inbox>,
+    redaction: Arc<RedactionService>,
     /// It has the node's token.
     forwarder: RequestForwarder,
 }
@@ -60,7 +61,7 @@ impl IndexService {
             config.clone(),
             inbox.clone(),
             counters,
-            redaction,
+            redaction.clone(),
             create_command,
             receiver,
         ));
@@ -69,6 +70,7 @@ impl IndexService {
             node_id: config.node_id,
             shard_count: config.shard_count,
             inbox,
+            redaction,
             forwarder,
         }
     }
@@ -210,16 +212,18 @@ impl IndexService {
         let missing_shards =
             BTreeSet::from_iter(join_all(Vec::from_iter(checks)).await.into_iter().flatten());
         scope.shards = &scope.shards - &missing_shards;
-        let (reply, answer) = oneshot::channel();
-        self.queries
-            .send(QueuedQuery {
-                scope,
-                query,
+        let run_query = || async {
+            let (reply, answer) = oneshot::channel();
+            let queued = QueuedQuery {
+                scope: scope.clone(),
+                query: query.clone(),
                 reply,
-            })
-            .await
-            .ok()?;
-        let mut answer = answer.await.ok()?;
+            };
+            self.queries.send(queued).await.ok()?;
+            answer.await.ok()
+        };
+        let answer = (self.redaction).filter_index_answer(scope.shards.clone(), run_query);
+        let mut answer = answer.await?;
         answer.coverage.missing_shards.extend(missing_shards);
         Some(answer)
     }

@@ -1,19 +1,20 @@
 //! Keeps the threads of the shards that this node leads free of fingerprinted texts.
 //!
-//! A new leader, or one whose fingerprints have changed, queues all threads of each project that has
-//! some. That resumes an interrupted search. Afterwards it queues each thread that changes.
+//! A new leader, or one whose fingerprints have changed, starts [a pass](super::sweep) over each project
+//! that has some. That resumes an interrupted search. Afterwards it queues each thread that changes.
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cdg_host::{FingerprintSet, ScanState};
+use cdg_host::FingerprintSet;
 use cdg_node::ThreadChanges;
 use cdg_wire::{Refusal, ShardId, ThreadName, get_thread_shard};
 use parking_lot::Mutex;
 
 use super::scanner::{ScanContext, Scanner, get_unix_ms};
 use super::searches::Searches;
+use super::sweep::Passes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Lets a client restart its search on a new leader, because only that reports the matches.
@@ -31,7 +32,7 @@ const WORKER_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 #[derive(Default)]
 struct Schedule {
     shard_count: u32,
-    /// The shards that this node leads, and whose threads were queued.
+    /// The shards that this node leads, and whose passes have started.
     listed_shards: BTreeSet<ShardId>,
     projects: BTreeMap<String, ProjectQueue>,
     /// The time before which each recently scanned thread is not due.
@@ -43,7 +44,7 @@ struct Schedule {
 struct ProjectQueue {
     /// No thread is due before this time.
     start_time: Instant,
-    /// The listed threads, by their creation times.
+    /// One page of a pass, by their creation times.
     listed_threads: BinaryHeap<(u64, ThreadName)>,
     /// The changed threads, each with the time at which it is due. Further changes do not delay it.
     changed_threads: HashMap<ThreadName, Instant>,
@@ -74,7 +75,7 @@ impl Schedule {
         (self.listed_shards).contains(&get_thread_shard(thread, self.shard_count))
     }
 
-    fn add_listing(&mut self, project: &str, threads: Vec<(u64, ThreadName)>, now: Instant) {
+    fn add_project(&mut self, project: &str, now: Instant) {
         let queue = (self.projects.entry(project.to_owned())).or_insert_with(|| ProjectQueue {
             start_time: now,
             listed_threads: BinaryHeap::new(),
@@ -82,7 +83,17 @@ impl Schedule {
             was_last_changed: false,
         });
         queue.start_time = now + LISTING_DELAY;
-        queue.listed_threads.extend(threads);
+    }
+
+    fn add_page(&mut self, project: &str, threads: Vec<(u64, ThreadName)>) {
+        if let Some(queue) = self.projects.get_mut(project) {
+            queue.listed_threads.extend(threads);
+        }
+    }
+
+    fn needs_page(&self, project: &str, now: Instant) -> bool {
+        (self.projects.get(project))
+            .is_some_and(|queue| queue.start_time <= now && queue.listed_threads.is_empty())
     }
 
     fn add_change(&mut self, thread: ThreadName, time: Instant) {
@@ -141,17 +152,30 @@ impl BackgroundScan {
     pub async fn scan_forever(self: Arc<Self>, context: Arc<ScanContext>, searches: Arc<Searches>) {
         self.schedule.lock().shard_count = context.config.shard_count;
         let mut scanner = Scanner::new(context.clone());
+        let mut passes = Passes::default();
         let [mut listing_time, mut scan_time] = [Instant::now(); 2];
         loop {
             if listing_time.elapsed() >= POLL_INTERVAL {
-                self.list_new_shards(&context).await;
+                self.list_new_shards(&context, &mut passes).await;
                 listing_time = Instant::now();
             }
             let paused_projects = searches.list_active_projects();
+            let is_ready = |project: &str| {
+                !paused_projects.contains(project)
+                    && self.schedule.lock().needs_page(project, Instant::now())
+            };
+            let page = passes.run_step(&context, is_ready).await;
+            let has_read_page = page.is_some();
+            if let Some((project, threads)) = page {
+                self.schedule.lock().add_page(&project, threads);
+            }
             let next = (self.schedule.lock()).take_thread(&paused_projects, Instant::now());
             if let Some(thread) = next {
                 self.scan_thread(&mut scanner, thread).await;
                 scan_time = Instant::now();
+                continue;
+            }
+            if has_read_page {
                 continue;
             }
             if scan_time.elapsed() > WORKER_IDLE_TIMEOUT {
@@ -186,7 +210,7 @@ impl BackgroundScan {
         }
     }
 
-    async fn list_new_shards(&self, context: &ScanContext) {
+    async fn list_new_shards(&self, context: &ScanContext, passes: &mut Passes) {
         let (shards, node_id) = (0..context.config.shard_count, context.config.node_id);
         let led_shards = context.inbox.call_node(move |node| {
             BTreeSet::from_iter(shards.filter(|&shard| node.get_leader(shard) == Some(node_id)))
@@ -194,26 +218,27 @@ impl BackgroundScan {
         let led_shards = led_shards.await.unwrap_or_default();
         let listed_shards =
             std::mem::replace(&mut self.schedule.lock().listed_shards, led_shards.clone());
+        passes.retain_shards(&led_shards);
         for shard in &led_shards - &listed_shards {
-            if self.list_shard(context, shard).await.is_err() {
+            if self.list_shard(context, passes, shard).await.is_err() {
                 self.schedule.lock().listed_shards.remove(&shard);
             }
         }
     }
 
-    async fn list_shard(&self, context: &ScanContext, shard: ShardId) -> Result<(), Refusal> {
+    async fn list_shard(
+        &self,
+        context: &ScanContext,
+        passes: &mut Passes,
+        shard: ShardId,
+    ) -> Result<(), Refusal> {
         let projects = context.inbox.read_shard(shard, move |reader| {
             FingerprintSet::list_projects(reader, shard, get_unix_ms())
         });
         for project in projects.await? {
-            // From here on changes are queued, so none falls between them and the listing.
-            (self.schedule.lock()).add_listing(&project, Vec::new(), Instant::now());
-            let name = project.clone();
-            let threads = context.inbox.read_shard(shard, move |reader| {
-                ScanState::list_threads(reader, shard, &name)
-            });
-            let threads = threads.await?;
-            (self.schedule.lock()).add_listing(&project, threads, Instant::now());
+            // From here on changes are queued, so none falls between them and the pass.
+            self.schedule.lock().add_project(&project, Instant::now());
+            passes.start_pass(&project, shard);
         }
         Ok(())
     }
@@ -230,7 +255,8 @@ mod tests {
             ..Schedule::default()
         };
         for (time_ms, name) in [(2, "a/2"), (3, "a/3"), (1, "a/1"), (1, "b/1")] {
-            schedule.add_listing(&name[..1], vec![(time_ms, name.parse().unwrap())], now);
+            schedule.add_project(&name[..1], now);
+            schedule.add_page(&name[..1], vec![(time_ms, name.parse().unwrap())]);
         }
         schedule
     }

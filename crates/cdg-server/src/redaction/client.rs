@@ -1,6 +1,7 @@
 //! The client's side of a project search.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use cdg_client::sync::RequestClient;
@@ -22,15 +23,16 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Runs `search` on the leader of every shard, and passes `receive_report` each thread's report. A
 /// thread can have two after a failover. `blob_ranges` are the matches in `skipped_threads`.
 ///
-/// `on_start` is called once every leader has the search. A fingerprint should be set only then,
-/// because the background scan reports no matches, and pauses during a search.
+/// `on_start` is called once every leader has named the start time, from which a search also reports the
+/// redactions of other scans. A fingerprint should be set only then. No thread is listed before it.
+/// `receive_report` can end the wait, which ends a dry run too.
 pub fn search_project(
     client: &mut RequestClient,
     search: &Search,
     skipped_threads: &[ThreadName],
     mut blob_ranges: BTreeSet<BlobRange>,
     on_start: impl FnOnce(),
-    mut receive_report: impl FnMut(ThreadReport),
+    mut receive_report: impl FnMut(ThreadReport) -> ControlFlow<()>,
 ) -> Result<(), SyncError> {
     let (shard_count, start_time) = (client.get_shard_count()?, Instant::now());
     let mut cursors =
@@ -62,14 +64,16 @@ pub fn search_project(
             cursors.extend((progress.remaining_count > 0).then_some((shard, progress.cursor)));
             for report in progress.reports {
                 blob_ranges.extend(&report.blob_ranges);
-                receive_report(report);
+                if receive_report(report).is_break() {
+                    return Ok(());
+                }
             }
-        }
-        if std::mem::take(&mut is_time_request) && !cursors.is_empty() {
-            continue;
         }
         if let Some(on_start) = on_start.take() {
             on_start();
+        }
+        if std::mem::take(&mut is_time_request) {
+            continue;
         }
         if cursors.is_empty() {
             return Ok(());

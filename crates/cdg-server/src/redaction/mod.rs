@@ -1,21 +1,24 @@
 //! Searches the threads of a project for secrets, and redacts them.
 //!
 //! ```text
-//! cdg redact --text --> searches ---+
-//!                                   +--> scanner --> worker process: download, search, upload
-//! changed threads ----> background -+
+//! cdg redact --text ---------> searches ---+
+//! changed threads, sweep ----> background -+--> scanner --> worker process: download, search, upload
+//! downloads, index queries --> on_demand --+
 //! ```
 //!
 //! Each node scans the shards that it leads. The worker is an ordinary client, so no upload waits
 //! for it. A checkpoint in the shard records each scanned thread, and lets a new leader resume.
+//! Until then the host withholds the thread's earlier entries; see [`cdg_host::Sweep`].
 //! After the threads, the client has `blobs` find the text in the blobs that no thread names.
 
 mod background;
 mod blobs;
 mod client;
+mod on_demand;
 mod scanner;
 mod searches;
 mod service;
+mod sweep;
 mod wire;
 mod worker;
 

@@ -1,14 +1,17 @@
 //! Scans one thread at a time in a worker process, and writes its checkpoint.
 
+use std::collections::HashMap;
 use std::io::{self, BufRead, BufReader};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cdg_host::ScanState;
+use cdg_host::store::WriteBatch;
 use cdg_node::ShardRequest;
 use cdg_wire::{Refusal, ShardId, ThreadName, get_thread_shard};
-use tokio::sync::oneshot;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedMutexGuard, oneshot};
 
 use super::wire::{ScanResult, ScanTask, SearchTask, ThreadReport};
 use crate::config::Config;
@@ -56,6 +59,8 @@ pub(super) struct ScanContext {
     pub inbox: Arc<Inbox>,
     create_command: WorkerCommandFactory,
     directory: PathBuf,
+    /// Two scans of one thread would write each redaction twice.
+    thread_locks: Mutex<HashMap<ThreadName, Weak<tokio::sync::Mutex<()>>>>,
 }
 
 impl ScanContext {
@@ -67,6 +72,45 @@ impl ScanContext {
             inbox,
             create_command,
             directory,
+            thread_locks: Mutex::default(),
+        }
+    }
+
+    async fn lock_thread(&self, thread: &ThreadName) -> OwnedMutexGuard<()> {
+        let lock = {
+            let mut locks = self.thread_locks.lock();
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let lock = locks
+                .get(thread)
+                .and_then(Weak::upgrade)
+                .unwrap_or_default();
+            locks.insert(thread.clone(), Arc::downgrade(&lock));
+            lock
+        };
+        lock.lock_owned().await
+    }
+
+    /// Returns `None` if `thread` does not exist.
+    async fn read_state(&self, thread: &ThreadName) -> Result<Option<ScanState>, Refusal> {
+        let (name, shard) = (
+            thread.clone(),
+            get_thread_shard(thread, self.config.shard_count),
+        );
+        let state = self.inbox.read_shard(shard, move |reader| {
+            ScanState::read(reader, shard, &name, get_unix_ms())
+        });
+        state.await
+    }
+
+    /// Without this write, the thread is only scanned once more.
+    async fn write_progress(&self, thread: &ThreadName, batch: WriteBatch) {
+        let shard = get_thread_shard(thread, self.config.shard_count);
+        if !batch.operations.is_empty() {
+            (self
+                .inbox
+                .execute_request(ShardRequest::Write { shard, batch }))
+            .await
+            .ok();
         }
     }
 
@@ -108,14 +152,31 @@ impl Scanner {
         thread: &ThreadName,
         search: Option<SearchTask>,
     ) -> Result<Option<ThreadReport>, ScanError> {
-        let (context, name) = (self.context.clone(), thread.clone());
-        let shard = get_thread_shard(thread, context.config.shard_count);
-        let state = context.inbox.read_shard(shard, move |reader| {
-            ScanState::read(reader, shard, &name, get_unix_ms())
-        });
-        let Some(state) = state.await? else {
-            return Ok(None);
-        };
+        let _lock = self.context.lock_thread(thread).await;
+        match self.context.read_state(thread).await? {
+            Some(state) => self.scan_locked_thread(thread, &state, search).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Scans `thread` only if an unfinished sweep does not cover it.
+    pub async fn cover_thread(&mut self, thread: &ThreadName) -> Result<(), ScanError> {
+        let _lock = self.context.lock_thread(thread).await;
+        let state = self.context.read_state(thread).await?;
+        if let Some(state) = state.filter(|state| state.pending_sweep.is_some()) {
+            self.scan_locked_thread(thread, &state, None).await?;
+        }
+        Ok(())
+    }
+
+    async fn scan_locked_thread(
+        &mut self,
+        thread: &ThreadName,
+        state: &ScanState,
+        search: Option<SearchTask>,
+    ) -> Result<Option<ThreadReport>, ScanError> {
+        let context = self.context.clone();
+        let is_dry_run = search.as_ref().is_some_and(|task| task.search.is_dry_run);
         let mut fingerprints = state.fingerprints.clone();
         let is_skipped = match search.as_ref().map(|task| &task.search) {
             None => state.is_scanned || fingerprints.get_max_text_bytes().is_none(),
@@ -130,6 +191,9 @@ impl Scanner {
             }
         };
         if is_skipped {
+            context
+                .write_progress(thread, state.build_coverage(thread))
+                .await;
             return Ok(None);
         }
         let task = ScanTask {
@@ -138,12 +202,13 @@ impl Scanner {
             search,
         };
         let result = self.run_task(task).await?.map_err(ScanError::Replica)?;
-        if let Some(delta_count) = result.scanned_delta_count {
-            let batch = state.build_checkpoint(thread, delta_count, result.has_gaps);
-            let request = ShardRequest::Write { shard, batch };
-            // Without the checkpoint, the thread is only scanned once more.
-            context.inbox.execute_request(request).await.ok();
-        }
+        let batch = match result.scanned_delta_count {
+            Some(delta_count) => state.build_checkpoint(thread, delta_count, result.has_gaps),
+            None if is_dry_run => WriteBatch::default(),
+            // The host checks the missing content when it arrives.
+            None => state.build_coverage(thread),
+        };
+        context.write_progress(thread, batch).await;
         Ok(Some(result.report))
     }
 

@@ -1,17 +1,17 @@
 //! The searches that clients have requested. Their texts exist only in memory.
 //!
-//! A search has one queue for all the shards of this node, newest thread first. It continues without
+//! A search has one queue for all the shards of this node. It holds one page of each, newest thread first. It continues without
 //! its client, unless it is a dry run. After a failover or the move of a replica, the
 //! client's next poll starts it on the new leader, which skips the threads whose checkpoints have
 //! nothing to report.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, BinaryHeap, HashMap};
+use std::collections::{BTreeSet, BinaryHeap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cdg_delta::BlobRange;
-use cdg_host::ScanState;
+use cdg_host::{ScanState, ThreadPage};
 use cdg_wire::{AccessRole, Identity, Refusal, ShardId, ThreadName};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -50,19 +50,47 @@ struct SearchState {
 
 struct ShardReports {
     list_id: u64,
-    thread_count: usize,
-    reports: Vec<ThreadReport>,
+    /// The threads of the pages so far that have no report yet.
+    queued_count: usize,
+    /// The `after` of the next page of threads, if there is one.
+    next_page: Option<String>,
+    skipped_threads: BTreeSet<String>,
+    /// The number of earlier reports, which the client has received.
+    dropped_count: usize,
+    reports: VecDeque<ThreadReport>,
+}
+
+impl ShardReports {
+    /// Returns a lower bound, which is 0 only at the end.
+    fn count_remaining_threads(&self) -> usize {
+        self.queued_count + usize::from(self.next_page.is_some())
+    }
 }
 
 impl SearchState {
     fn is_active(&self) -> bool {
-        (self.shards.values()).any(|shard| shard.reports.len() < shard.thread_count)
+        (self.shards.values()).any(|shard| shard.count_remaining_threads() > 0)
     }
 
     fn add_blob_ranges<'a>(&mut self, ranges: impl IntoIterator<Item = &'a BlobRange>) {
         if self.blob_ranges.len() < MAX_SHARED_RANGE_COUNT {
             self.blob_ranges.extend(ranges);
         }
+    }
+
+    fn add_page(&mut self, shard: ShardId, (mut threads, next_page): ThreadPage) {
+        if let Some(state) = self.shards.get_mut(&shard) {
+            threads.retain(|(_, thread)| !state.skipped_threads.contains(thread.as_str()));
+            (state.queued_count, state.next_page) = (state.queued_count + threads.len(), next_page);
+            (self.queue)
+                .extend((threads.into_iter()).map(|(time_ms, thread)| (time_ms, thread, shard)));
+        }
+    }
+
+    /// The client's next poll is redirected, and starts the search on the leader.
+    fn remove_shard(&mut self, shard: ShardId) {
+        self.shards.remove(&shard);
+        self.queue.retain(|&(.., other)| other != shard);
     }
 
     /// Returns `None` if the search has not started in the shard.
@@ -74,20 +102,23 @@ impl SearchState {
         self.min_write_time_ms =
             (self.min_write_time_ms).max(poll.cursor.start_time_ms.unwrap_or(0));
         self.add_blob_ranges(&poll.blob_ranges);
-        let shard = self.shards.get(&poll.shard)?;
-        let start_index = match poll.cursor.list_id == shard.list_id {
-            true => poll.cursor.report_count.min(shard.reports.len()),
-            false => 0,
-        };
+        let shard = self.shards.get_mut(&poll.shard)?;
+        while poll.cursor.list_id == shard.list_id
+            && shard.dropped_count < poll.cursor.report_count
+            && shard.reports.pop_front().is_some()
+        {
+            shard.dropped_count += 1;
+        }
         let mut item_count = 0;
-        let page = shard.reports[start_index..].iter().take_while(|report| {
+        let page = shard.reports.iter().take_while(|report| {
             let has_space = item_count < PAGE_ITEM_COUNT;
             item_count += 1 + report.paths.len() + report.messages.len();
             item_count += report.failures.len() + report.blob_ranges.len();
             has_space
         });
         let reports = Vec::from_iter(page.cloned());
-        let report_count = start_index + reports.len();
+        let report_count = shard.dropped_count + reports.len();
+        let remaining_count = shard.reports.len() - reports.len() + shard.count_remaining_threads();
         Some(SearchProgress {
             reports,
             cursor: ReportCursor {
@@ -95,7 +126,7 @@ impl SearchState {
                 report_count,
                 start_time_ms: Some(self.start_time_ms),
             },
-            remaining_count: shard.thread_count - report_count,
+            remaining_count,
         })
     }
 }
@@ -155,25 +186,51 @@ impl Searches {
             });
         }
         let state = self.start_search(key)?;
-        let threads = self.context.inbox.read_shard(shard, move |reader| {
-            ScanState::list_threads(reader, shard, &project)
-        });
-        let mut threads = threads.await?;
-        threads.retain(|(_, thread)| !poll.skipped_threads.contains(thread.as_str()));
+        let page = self.read_page(project, shard, String::new()).await?;
         let state = &mut *state.lock();
         if let Entry::Vacant(entry) = state.shards.entry(shard) {
             entry.insert(ShardReports {
                 list_id: rand::random(),
-                thread_count: threads.len(),
-                reports: Vec::new(),
+                queued_count: 0,
+                next_page: None,
+                skipped_threads: poll.skipped_threads.clone(),
+                dropped_count: 0,
+                reports: VecDeque::new(),
             });
-            (state.queue).extend(
-                threads
-                    .into_iter()
-                    .map(|(time_ms, thread)| (time_ms, thread, shard)),
-            );
+            state.add_page(shard, page);
         }
         Ok(state.answer_poll(&poll).expect("the shard was added"))
+    }
+
+    async fn read_page(
+        &self,
+        project: String,
+        shard: ShardId,
+        after: String,
+    ) -> Result<ThreadPage, Refusal> {
+        let page = self.context.inbox.read_shard(shard, move |reader| {
+            ScanState::list_threads(reader, shard, &project, &after)
+        });
+        page.await
+    }
+
+    /// Fills an empty queue with the next page of each shard.
+    async fn refill_queue(&self, project: &str, state: &Mutex<SearchState>) {
+        while state.lock().queue.is_empty() {
+            let pages = Vec::from_iter(
+                (state.lock().shards.iter())
+                    .filter_map(|(&shard, reports)| Some((shard, reports.next_page.clone()?))),
+            );
+            if pages.is_empty() {
+                return;
+            }
+            for (shard, after) in pages {
+                match self.read_page(project.to_owned(), shard, after).await {
+                    Ok(page) => state.lock().add_page(shard, page),
+                    Err(_) => state.lock().remove_shard(shard),
+                }
+            }
+        }
     }
 
     /// Returns the search `key`, which may be running already.
@@ -205,6 +262,7 @@ impl Searches {
     async fn run_search(self: Arc<Self>, key: SearchKey, state: Arc<Mutex<SearchState>>) {
         let (mut scanner, mut permit) = (Scanner::new(self.context.clone()), None);
         loop {
+            self.refill_queue(&key.0.project, &state).await;
             let next = state.lock().queue.pop();
             let is_abandoned = state.lock().poll_time.elapsed() > CLIENT_TIMEOUT;
             if is_abandoned && (next.is_none() || key.0.is_dry_run) {
@@ -231,13 +289,17 @@ impl Searches {
             let report = self.scan_with_retries(&mut scanner, shard, &thread, task);
             let (report, mut state) = (report.await, state.lock());
             let Some(report) = report else {
-                // The client's next poll is redirected, and starts the search on the leader.
-                state.shards.remove(&shard);
-                state.queue.retain(|&(.., other)| other != shard);
+                state.remove_shard(shard);
                 continue;
             };
             state.add_blob_ranges(&report.blob_ranges);
-            (state.shards.entry(shard)).and_modify(|shard| shard.reports.push(report));
+            if let Some(shard) = state.shards.get_mut(&shard) {
+                shard.queued_count = shard.queued_count.saturating_sub(1);
+                // Without a client, the reports of all threads would accumulate.
+                if !is_abandoned || !report.is_empty() {
+                    shard.reports.push_back(report);
+                }
+            }
         }
         scanner.stop_worker();
         self.states.lock().remove(&key);

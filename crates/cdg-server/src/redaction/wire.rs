@@ -66,7 +66,8 @@ pub(crate) struct ReportCursor {
 pub(crate) struct SearchProgress {
     pub reports: Vec<ThreadReport>,
     pub cursor: ReportCursor,
-    /// The threads of the shard whose reports follow `cursor`, or do not exist yet.
+    /// A lower bound of the threads of the shard whose reports follow `cursor`, or do not exist yet. It is
+    /// 0 only at the end.
     pub remaining_count: usize,
 }
 
@@ -88,6 +89,13 @@ pub struct ThreadReport {
 }
 
 impl ThreadReport {
+    pub(super) fn is_empty(&self) -> bool {
+        self.character_count == 0
+            && self.blob_count == 0
+            && self.failures.is_empty()
+            && self.reused_blob_ranges.is_empty()
+    }
+
     pub fn is_searched(&self) -> bool {
         !(self.failures.iter()).any(|failure| failure.starts_with(UNSEARCHED_PREFIX))
     }

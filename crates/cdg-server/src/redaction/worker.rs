@@ -15,6 +15,7 @@ use cdg_graph::ActorId;
 use cdg_index::{Result, SYNC_TIMEOUT, download_thread};
 
 use super::wire::{ScanResult, ScanTask, ThreadReport};
+use crate::secret::SCANNER_TOKEN_SUFFIX;
 use crate::worker::{WorkerSettings, connect_to_node, write_json_line};
 
 const NICENESS: i32 = 10;
@@ -52,8 +53,10 @@ impl Matches {
 pub fn run_scan_worker() -> io::Result<()> {
     rustix::process::nice(NICENESS).ok();
     let (settings, lines) = connect_to_node::<()>()?;
+    let mut client_config = (settings.config.create_client_config()).map_err(io::Error::other)?;
+    client_config.token.push_str(SCANNER_TOKEN_SUFFIX);
     let mut worker = Worker {
-        client_config: (settings.config.create_client_config()).map_err(io::Error::other)?,
+        client_config,
         settings,
         clean_blobs: HashMap::new(),
     };

@@ -93,6 +93,7 @@ impl LiveReplica {
     }
 
     pub fn run_query(&mut self, query: &Query) -> Result<JsonResponse, WebError> {
+        self.is_ready &= !is_scan_pending(&self.driver);
         if !self.is_ready || is_thread_deleted(&self.driver) {
             let result = self.driver.sync_until(Until::Files, REQUEST_TIMEOUT);
             result.map_err(convert_sync_error)?;
@@ -144,6 +145,11 @@ impl LiveReplica {
                 };
             });
     }
+}
+
+/// Whether the store may hold a redacted text whose redaction the host has yet to write.
+fn is_scan_pending(driver: &SyncDriver) -> bool {
+    (driver.get_status().last_error).is_some_and(|error| error.is_pending_scan())
 }
 
 fn is_thread_deleted(driver: &SyncDriver) -> bool {

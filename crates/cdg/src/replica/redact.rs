@@ -45,6 +45,9 @@ pub struct Arguments {
     /// With --text: erase nothing, and stop the cluster from erasing TEXT in later uploads
     #[arg(long, requires = "text", conflicts_with_all = ["thread_only", "dry_run", "json"])]
     allow: bool,
+    /// With --text: return once the cluster has stopped serving TEXT, before it is erased there
+    #[arg(long, requires = "text", conflicts_with_all = ["thread_only", "dry_run", "allow"])]
+    no_wait: bool,
     /// Report what would be erased, and erase nothing
     #[arg(long)]
     dry_run: bool,
@@ -105,6 +108,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         timeout: Duration::from_millis(arguments.timeout_ms),
         is_thread_only: arguments.thread_only,
         is_dry_run: arguments.dry_run,
+        is_detached: arguments.no_wait,
     };
     let print_notice = |notice: &str| eprintln!("{}", escape_controls(notice));
     let (store, layout) = arguments.store.open_store()?;
@@ -125,7 +129,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         eprintln!("incomplete: {}", escape_controls(failure));
     }
     ensure!(
-        report.has_stored_matches() || report.running_call_count > 0,
+        report.has_stored_matches() || report.running_call_count > 0 || report.erasure_pending,
         "nothing matches in the {} searched threads",
         report.searched_thread_count
     );

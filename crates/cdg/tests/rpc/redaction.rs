@@ -1,5 +1,7 @@
 //! `cdg redact` erases its target from the files of every node and replica.
 
+use std::ops::ControlFlow::Continue;
+
 use cdg_client::Replica;
 use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_delta::{BlobId, FileMode, ManifestEntry};
@@ -606,7 +608,15 @@ fn the_nodes_search_the_other_threads_of_the_project_within_the_role_of_the_toke
         let config = ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token);
         let mut client = RequestClient::new(config, DEFAULT_TIMEOUT).unwrap();
         let search = Search::new("project", SECRET, is_dry_run);
-        let error = search_project(&mut client, &search, &[], [].into(), || {}, drop).unwrap_err();
+        let error = search_project(
+            &mut client,
+            &search,
+            &[],
+            [].into(),
+            || {},
+            |_| Continue(()),
+        )
+        .unwrap_err();
         assert!(error.to_string().contains("role"), "{error}");
     }
     assert_eq!(read_texts(), original_texts);
@@ -642,7 +652,8 @@ fn a_search_reports_the_threads_that_another_scan_redacts_while_it_runs() {
         let mut client = RequestClient::new(config, DEFAULT_TIMEOUT).unwrap();
         let (search, mut reports) = (Search::new("project", SECRET, false), Vec::new());
         search_project(&mut client, &search, &[], [].into(), on_start, |report| {
-            reports.push(report)
+            reports.push(report);
+            Continue(())
         })
         .unwrap();
         reports.retain(|report| report.character_count > 0);
@@ -663,7 +674,15 @@ fn a_search_reports_the_threads_that_another_scan_redacts_while_it_runs() {
         let skipped =
             Vec::from_iter((1..8).map(|index| format!("project/{index}").parse().unwrap()));
         let search = Search::new("project", SECRET, false);
-        search_project(&mut client, &search, &skipped, [].into(), || (), drop).unwrap();
+        search_project(
+            &mut client,
+            &search,
+            &skipped,
+            [].into(),
+            || (),
+            |_| Continue(()),
+        )
+        .unwrap();
     };
     assert_eq!(run_search(&redact_oldest_thread), expected);
     assert!(run_search(&|| ()).is_empty());

@@ -115,6 +115,7 @@ pub fn read_relocation_step(
         },
         unix_ms: 0,
         is_administrator: false,
+        needs_secret_check: false,
         collected_results: Arc::default(),
     };
     let (operations, next_stage) = BlobStorage::new(&scope, reader).read_stage(id, stage)?;

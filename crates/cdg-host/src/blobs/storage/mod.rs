@@ -18,6 +18,7 @@
 //! are equal. A verified copy is never replaced.
 
 mod fallback;
+mod secrets;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -42,7 +43,6 @@ use super::results::{
     BLOB_PREFIX_BYTES, CollectedResults, ResultKeys, compute_query_id, compute_result_ids,
     get_listed_prefix,
 };
-use super::secret_search::SecretSearch;
 use super::unmigrated::UnmigratedBlob;
 use crate::fingerprints::FingerprintSet;
 use crate::store::{ReadError, ShardReader, WriteBatch};
@@ -114,6 +114,8 @@ pub struct BlobScope {
     pub cluster: ClusterIdentity,
     pub unix_ms: u64,
     pub is_administrator: bool,
+    /// Whether downloads wait for [the sweep](crate::sweep_state).
+    pub needs_secret_check: bool,
     pub collected_results: Arc<CollectedResults>,
 }
 
@@ -274,6 +276,8 @@ struct BlobStorage<'a> {
     query_ids: Vec<BlobId>,
     /// `None` until an upload needs them.
     fingerprints: Option<Arc<FingerprintSet>>,
+    /// Whether the project has an unfinished sweep; `None` until a download needs that.
+    has_sweep: Option<bool>,
     /// The blobs of other shards whose copies `batch` redacts.
     redacted_copies: BTreeSet<BlobId>,
     /// The last one that was read.
@@ -311,6 +315,7 @@ impl<'a> BlobStorage<'a> {
             redactions: Vec::new(),
             query_ids: Vec::new(),
             fingerprints: None,
+            has_sweep: None,
             redacted_copies: BTreeSet::new(),
             unmigrated: None,
         }
@@ -604,56 +609,6 @@ impl<'a> BlobStorage<'a> {
         Ok(self.complete_upload(id, record, 1, is_verified))
     }
 
-    /// Returns the result of an upload whose compressed pieces at `indexes` have a fingerprinted text.
-    /// The client repeats it, and by then the blob's redactions cover that text.
-    fn check_secrets(
-        &mut self,
-        id: BlobId,
-        indexes: Range<u32>,
-        read_piece: impl Fn(&mut Self, u32) -> Result<Bytes, ReadError>,
-    ) -> Result<Option<BlobResult>, ReadError> {
-        let scope = self.scope;
-        let set = match self.fingerprints.clone() {
-            Some(set) => set,
-            None => FingerprintSet::read_scope(
-                self.reader,
-                scope.shard,
-                &scope.project,
-                None,
-                scope.unix_ms,
-            )?
-            .into(),
-        };
-        self.fingerprints = Some(set.clone());
-        if set.is_empty() {
-            return Ok(None);
-        }
-        let ranges = self.read_ranges(id)?;
-        let mut visit_pieces = |visit: &mut dyn FnMut(&[u8])| -> Result<(), ReadError> {
-            let mut offsets = PieceOffsets::default();
-            for index in indexes.clone() {
-                let content = decompress_piece(&read_piece(self, index)?)?;
-                visit(
-                    &offsets
-                        .redact_next_piece(id, &content, &ranges)
-                        .unwrap_or(content),
-                );
-            }
-            Ok(())
-        };
-        let (mut search, mut content) = (SecretSearch::new(&set, &scope.cluster.id), Vec::new());
-        visit_pieces(&mut |piece| search.add_piece(piece))?;
-        if !search.has_matches() {
-            return Ok(None);
-        }
-        visit_pieces(&mut |piece| content.extend(piece))?;
-        let redactions = search.list_redactions(id, &content);
-        let result = BlobResult::Unavailable("a redacted text is being erased in a blob".into());
-        let result = (!redactions.is_empty()).then_some(result);
-        self.redactions.extend(redactions);
-        Ok(result)
-    }
-
     fn complete_upload(
         &mut self,
         id: BlobId,
@@ -827,6 +782,9 @@ impl<'a> BlobStorage<'a> {
             } else {
                 MISSING
             });
+        }
+        if let Some(result) = self.withhold_piece(id, index, piece_count)? {
+            return Ok(result);
         }
         let piece = self.read_piece(id, index)?;
         Ok(BlobResult::Piece {
