@@ -1,8 +1,9 @@
-//! The indexing thread's access to the node.
+//! An indexing thread's access to the node.
 //!
 //! A round trip to the node takes longer than indexing a small thread, so the logs of many are read at once.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use cdg_client::sync::RequestClient;
 use cdg_delta::BlobId;
 use cdg_host::LogEntry;
 use cdg_wire::ThreadName;
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::source::NodeReader;
@@ -18,13 +20,14 @@ use crate::{Error, Result, WorkerOutput};
 pub(crate) type LogPages = Vec<Option<Vec<LogEntry>>>;
 
 pub(crate) struct NodeConnection {
-    log_pages: Receiver<LogPages>,
+    /// The lock lets only one request of the process be unanswered.
+    log_pages: Arc<Mutex<Receiver<LogPages>>>,
     client: RefCell<RequestClient>,
     first_pages: RefCell<FxHashMap<ThreadName, Vec<LogEntry>>>,
 }
 
 impl NodeConnection {
-    pub fn new(log_pages: Receiver<LogPages>, client: RequestClient) -> Self {
+    pub fn new(log_pages: Arc<Mutex<Receiver<LogPages>>>, client: RequestClient) -> Self {
         Self {
             log_pages,
             client: client.into(),
@@ -53,8 +56,9 @@ impl NodeConnection {
         if positions.is_empty() {
             return Ok(Vec::new());
         }
+        let log_pages = self.log_pages.lock();
         WorkerOutput::ReadLogs(positions).send_to_node()?;
-        Ok(self.log_pages.recv().unwrap_or_default())
+        Ok(log_pages.recv().unwrap_or_default())
     }
 }
 

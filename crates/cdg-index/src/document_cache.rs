@@ -10,7 +10,8 @@ use crate::Result;
 use crate::extraction::{ThreadContent, extract_thread};
 use crate::source::{Document, NodeReader, create_document, extend_document};
 
-const MAX_MEMORY_BYTES: usize = 128 << 20;
+/// For each lane.
+const MAX_MEMORY_BYTES: usize = 64 << 20;
 /// Bounds the fixed memory of small documents, and the time of each lookup.
 const MAX_DOCUMENT_COUNT: usize = 256;
 /// Bounds how long a document holds a blob that another thread has redacted.

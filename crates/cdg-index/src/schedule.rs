@@ -14,11 +14,13 @@ use crate::Backlog;
 /// A thread is indexed when it has not changed for this long, and longer if it is large.
 const MIN_QUIET_TIME: Duration = Duration::from_secs(2);
 const DELTAS_PER_QUIET_SECOND: u64 = 2000;
-/// A thread that keeps changing is due after this long, or after its quiet time if that is longer.
+const MAX_QUIET_TIME: Duration = Duration::from_secs(20);
+/// A thread that keeps changing is due after this long.
 const MAX_CHANGE_AGE: Duration = Duration::from_secs(45);
-const MAX_DELAY: Duration = Duration::from_secs(600);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 /// A thread counts as failed after this many attempts in a row. Fewer can fail during a failover.
 const FAILED_ATTEMPT_COUNT: u32 = 3;
+const MIN_LARGE_DELTA_COUNT: u64 = 1 << 14;
 const MAX_PENDING_COUNT: usize = if cfg!(test) { 40 } else { 200_000 };
 /// Listings stop at this count, which leaves room for new changes.
 const MAX_LISTED_COUNT: usize = MAX_PENDING_COUNT / 4;
@@ -28,6 +30,24 @@ const MAX_LISTED_COUNT: usize = MAX_PENDING_COUNT / 4;
 pub(crate) enum Origin {
     Change,
     Listing,
+}
+
+/// Each lane has an indexing thread, so that a large thread never delays the small ones.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Small,
+    Large,
+}
+
+impl Lane {
+    pub const ALL: [Self; 2] = [Self::Small, Self::Large];
+
+    pub fn from_revision(revision: ThreadRevision) -> Self {
+        match revision.end_offset < MIN_LARGE_DELTA_COUNT {
+            true => Self::Small,
+            false => Self::Large,
+        }
+    }
 }
 
 struct PendingThread {
@@ -51,8 +71,8 @@ pub(crate) struct Schedule {
 impl PendingThread {
     fn update_due_time(&mut self, now: Instant) {
         let seconds = self.revision.end_offset / DELTAS_PER_QUIET_SECOND;
-        let quiet_time = MAX_DELAY.min(MIN_QUIET_TIME + Duration::from_secs(seconds));
-        self.due_time = (now + quiet_time).min(self.change_time + quiet_time.max(MAX_CHANGE_AGE));
+        let quiet_time = MAX_QUIET_TIME.min(MIN_QUIET_TIME + Duration::from_secs(seconds));
+        self.due_time = (now + quiet_time).min(self.change_time + MAX_CHANGE_AGE);
     }
 }
 
@@ -103,17 +123,16 @@ impl Schedule {
             .retain(|thread| self.pending.contains_key(thread));
     }
 
-    /// Lists the threads that are due. The smallest come first, so that an overload delays the fewest.
-    pub fn list_due_threads(&self, now: Instant, limit: usize) -> Vec<ThreadName> {
-        let mut threads = Vec::from_iter(
-            self.pending
-                .iter()
-                .filter(|(_, pending)| pending.due_time <= now),
-        );
+    /// Lists the threads of `lane` that are due. Small ones come by size, so that an overload delays the fewest.
+    /// Large ones come by time, because their lane can be overloaded for hours.
+    pub fn list_due_threads(&self, lane: Lane, now: Instant, limit: usize) -> Vec<ThreadName> {
+        let mut threads = Vec::from_iter(self.pending.iter().filter(|(_, pending)| {
+            pending.due_time <= now && Lane::from_revision(pending.revision) == lane
+        }));
         let get_rank = |(_, pending): &(_, &PendingThread)| {
             (
                 pending.origin,
-                pending.revision.end_offset.checked_ilog2(),
+                (pending.revision.end_offset.min(MIN_LARGE_DELTA_COUNT)).checked_ilog2(),
                 pending.due_time,
             )
         };
@@ -133,7 +152,7 @@ impl Schedule {
     pub fn record_failure(&mut self, thread: &ThreadName, now: Instant) -> bool {
         self.pending.get_mut(thread).is_some_and(|pending| {
             pending.due_time =
-                now + MAX_DELAY.min(MIN_QUIET_TIME * (1 << pending.failure_count.min(16)));
+                now + MAX_RETRY_DELAY.min(MIN_QUIET_TIME * (1 << pending.failure_count.min(16)));
             pending.change_time = now;
             pending.failure_count += 1;
             pending.failure_count >= FAILED_ATTEMPT_COUNT && self.failed.insert(thread.clone())
@@ -198,8 +217,9 @@ mod tests {
         assert!(!schedule.is_due(&thread, now));
         assert!(schedule.is_due(&thread, now + MIN_QUIET_TIME));
         add_change(&mut schedule, &thread, 1 << 30, now);
-        assert!(!schedule.is_due(&thread, now + MAX_DELAY / 2));
-        assert_eq!(schedule.list_due_threads(now + MAX_DELAY, 9), [thread]);
+        assert!(!schedule.is_due(&thread, now + MAX_QUIET_TIME / 2));
+        let list_due_threads = |lane| schedule.list_due_threads(lane, now + MAX_QUIET_TIME, 9);
+        assert_eq!(Lane::ALL.map(list_due_threads), [vec![], vec![thread]]);
     }
 
     #[test]

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use crate::{Error, Result};
 
 /// At this size, a source drops its chunks and blobs. It reads them again when they are needed.
-const MAX_CACHED_BYTES: usize = 256 << 20;
+const MAX_CACHED_BYTES: usize = 64 << 20;
 /// The memory of a document for each decoded byte of a chunk or blob, approximately.
 const MEMORY_PER_DECODED_BYTE: usize = 3;
 const MEMORY_PER_ENTRY_BYTES: usize = 1 << 10;

@@ -1,5 +1,5 @@
-//! The worker process. One thread answers the node, one indexes threads, and one compacts and
-//! verifies segments.
+//! The worker process. One thread answers the node, one for each [`Lane`] indexes threads, and one
+//! compacts and verifies segments.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -12,6 +12,7 @@ use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_host::ThreadRevision;
 use cdg_wire::ThreadName;
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 
 use crate::catch_up::CatchUp;
 use crate::checkpoint::CheckpointFile;
@@ -19,6 +20,7 @@ use crate::connection::{LogPages, NodeConnection};
 use crate::document_cache::DocumentCache;
 use crate::extraction::ThreadContent;
 use crate::record::hash_content;
+use crate::schedule::Lane;
 use crate::storage::Storage;
 use crate::{Answer, Query, Result, Scope, WorkerInput, WorkerOutput};
 
@@ -41,6 +43,19 @@ const VERIFIED_BYTES_PER_SECOND: u64 = 8 << 20;
 const MIN_VERIFICATION_PAUSE: Duration = Duration::from_secs(2);
 const NICENESS: i32 = 19;
 
+#[derive(Default)]
+struct LaneState {
+    /// Set by a redaction, and by a new state of a shard, which may now have another history.
+    are_documents_stale: Mutex<bool>,
+    attempt: Mutex<Option<Attempt>>,
+}
+
+/// The running extraction of a lane.
+struct Attempt {
+    path: PathBuf,
+    start_time: Instant,
+}
+
 struct Worker {
     directory: PathBuf,
     shard_count: u32,
@@ -50,11 +65,11 @@ struct Worker {
     /// While this is set, the worker pauses for as long as it has worked.
     is_node_busy: Mutex<bool>,
     is_disk_low: Mutex<bool>,
-    /// Set by a redaction, and by a new state of a shard, which may now have another history.
-    are_documents_stale: Mutex<bool>,
+    /// Indexed by [`Lane`].
+    lanes: [LaneState; 2],
+    /// The threads of each lane's running batch.
+    batches: Mutex<[FxHashSet<ThreadName>; 2]>,
     log_pages: SyncSender<LogPages>,
-    /// The file and the start time of the running attempt.
-    attempt: Mutex<Option<(PathBuf, Instant)>>,
     compactions: SyncSender<()>,
     /// The erasure version that waits for the first passes.
     reported_version: Mutex<Option<u64>>,
@@ -106,9 +121,9 @@ fn start_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> Res
         reported_version: None.into(),
         is_node_busy: false.into(),
         is_disk_low: false.into(),
-        are_documents_stale: false.into(),
+        lanes: Default::default(),
+        batches: Mutex::default(),
         log_pages,
-        attempt: None.into(),
         unconfirmed_version: None.into(),
         compactions,
     });
@@ -117,17 +132,22 @@ fn start_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> Res
         let _lock = lock;
         worker.maintain_storage(&receiver)
     });
-    spawn_thread(&worker, |worker| {
-        let node = NodeConnection::new(page_receiver, RequestClient::new(config, BLOB_TIMEOUT)?);
-        let mut documents = DocumentCache::new(&node);
-        loop {
-            let checkpoint_time = Instant::now() + CHECKPOINT_INTERVAL;
-            while Instant::now() < checkpoint_time {
-                worker.index_batch(&node, &mut documents)?;
+    let page_receiver = Arc::new(Mutex::new(page_receiver));
+    for lane in Lane::ALL {
+        let (page_receiver, config) = (page_receiver.clone(), config.clone());
+        spawn_thread(&worker, move |worker| {
+            let node =
+                NodeConnection::new(page_receiver, RequestClient::new(config, BLOB_TIMEOUT)?);
+            let mut documents = DocumentCache::new(&node);
+            loop {
+                let checkpoint_time = Instant::now() + CHECKPOINT_INTERVAL;
+                while Instant::now() < checkpoint_time {
+                    worker.index_batch(lane, &node, &mut documents)?;
+                }
+                worker.save_checkpoint()?;
             }
-            worker.save_checkpoint()?;
-        }
-    });
+        });
+    }
     Ok(worker)
 }
 
@@ -147,18 +167,16 @@ fn serve_node(worker: &Worker) -> Result<()> {
         if reported_backlog.replace(backlog) != Some(backlog) {
             WorkerOutput::Backlog(backlog).send_to_node()?;
         }
-        if worker
-            .attempt
-            .lock()
-            .as_ref()
-            .is_some_and(|(_, time)| time.elapsed() > THREAD_TIMEOUT)
-        {
+        let is_overdue = |attempt: &Attempt| attempt.start_time.elapsed() > THREAD_TIMEOUT;
+        if (worker.lanes.iter()).any(|lane| lane.attempt.lock().as_ref().is_some_and(is_overdue)) {
             return Err(io::Error::from(io::ErrorKind::TimedOut).into());
         }
     }
-    // The lock is kept, so that no further attempt starts.
-    if let Some((path, _)) = parking_lot::MutexGuard::leak(worker.attempt.lock()) {
-        fs::remove_file(path)?;
+    // The locks are kept, so that no further attempt starts.
+    for lane in &worker.lanes {
+        if let Some(attempt) = parking_lot::MutexGuard::leak(lane.attempt.lock()) {
+            fs::remove_file(&attempt.path)?;
+        }
     }
     Ok(())
 }
@@ -184,7 +202,7 @@ impl Worker {
         );
         match input {
             WorkerInput::ShardState(shard, state) => {
-                *self.are_documents_stale.lock() = true;
+                self.invalidate_documents();
                 catch_up.set_shard_state(storage, shard, state)?;
             }
             WorkerInput::RevisionPage(page) => catch_up.apply_page(storage, page, now)?,
@@ -197,8 +215,9 @@ impl Worker {
                 *self.is_disk_low.lock() = is_disk_low;
                 *self.is_node_busy.lock() = is_node_busy;
                 // A full schedule forgets the offset of a redaction, which would invalidate the document.
-                *self.are_documents_stale.lock() |=
-                    (threads.iter()).any(|(_, revision)| revision.redaction_offset.is_some());
+                if (threads.iter()).any(|(_, revision)| revision.redaction_offset.is_some()) {
+                    self.invalidate_documents();
+                }
                 let threads = threads
                     .into_iter()
                     .filter_map(|(name, revision)| Some((name.parse().ok()?, revision)));
@@ -228,6 +247,12 @@ impl Worker {
             WorkerOutput::ReadRevisions(shard, request).send_to_node()?;
         }
         Ok(())
+    }
+
+    fn invalidate_documents(&self) {
+        for lane in &self.lanes {
+            *lane.are_documents_stale.lock() = true;
+        }
     }
 
     fn save_checkpoint(&self) -> Result<()> {
@@ -286,11 +311,26 @@ impl Worker {
         Ok(answer)
     }
 
-    fn index_batch(&self, node: &NodeConnection, documents: &mut DocumentCache<'_>) -> Result<()> {
+    fn index_batch(
+        &self,
+        lane: Lane,
+        node: &NodeConnection,
+        documents: &mut DocumentCache<'_>,
+    ) -> Result<()> {
         let start_time = Instant::now();
-        let threads =
-            (self.catch_up.lock_schedule()).list_due_threads(start_time, MAX_BATCH_THREAD_COUNT);
+        let are_documents_stale = &self.lanes[lane as usize].are_documents_stale;
+        let mut threads = (self.catch_up.lock_schedule()).list_due_threads(
+            lane,
+            start_time,
+            MAX_BATCH_THREAD_COUNT,
+        );
+        // A thread can change its lane during an attempt, whose result must not replace a later one.
+        let mut batches = self.batches.lock();
+        threads.retain(|thread| !batches.iter().any(|batch| batch.contains(thread)));
+        batches[lane as usize] = threads.iter().cloned().collect();
+        drop(batches);
         if threads.is_empty() || *self.is_disk_low.lock() {
+            self.batches.lock()[lane as usize].clear();
             std::thread::sleep(POLL_INTERVAL);
             return Ok(());
         }
@@ -308,7 +348,7 @@ impl Worker {
                 group.filter_map(|thread| Some((thread, schedule.get_revision(thread)?))),
             );
             drop(schedule);
-            if std::mem::take(&mut *self.are_documents_stale.lock()) {
+            if std::mem::take(&mut *are_documents_stale.lock()) {
                 documents.clear();
             }
             let small_threads = group
@@ -317,10 +357,10 @@ impl Worker {
             node.prefetch_logs(&Vec::from_iter(small_threads.map(|&(thread, _)| thread)))?;
             for (thread, revision) in group {
                 // The rest is due in the next batch.
-                if *self.are_documents_stale.lock() || !(has_time() || written_threads.is_empty()) {
+                if *are_documents_stale.lock() || !(has_time() || written_threads.is_empty()) {
                     break;
                 }
-                let content = self.index_thread(documents, thread, revision)?;
+                let content = self.index_thread(lane, documents, thread, revision)?;
                 written_threads.extend(
                     content.map(|content| {
                         (thread, content.thread, content.has_missing_text, read_time)
@@ -341,6 +381,7 @@ impl Worker {
                 );
             }
         }
+        self.batches.lock()[lane as usize].clear();
         self.compactions.try_send(()).ok();
         let resume_time = Instant::now() + start_time.elapsed();
         while *self.is_node_busy.lock() && Instant::now() < resume_time {
@@ -352,12 +393,13 @@ impl Worker {
     /// Returns what it has written.
     fn index_thread(
         &self,
+        lane: Lane,
         documents: &mut DocumentCache<'_>,
         thread: &ThreadName,
         mut revision: ThreadRevision,
     ) -> Result<Option<ThreadContent>> {
         let extract = || documents.extract_thread(thread, revision);
-        let content = self.run_attempt(thread, extract)?;
+        let content = self.run_attempt(lane, thread, extract)?;
         if (content.as_ref()).is_none_or(|content| content.has_missing_text) {
             let has_failed = (self.catch_up.lock_schedule()).record_failure(thread, Instant::now());
             if has_failed {
@@ -383,6 +425,7 @@ impl Worker {
     /// Returns `None` if `thread` cannot be read now.
     fn run_attempt(
         &self,
+        lane: Lane,
         thread: &ThreadName,
         extract: impl FnOnce() -> Result<ThreadContent>,
     ) -> Result<Option<ThreadContent>> {
@@ -397,11 +440,15 @@ impl Worker {
         if crash_count > 1 && age.is_some_and(|age| age < CRASH_RETRY_DELAY) {
             return Ok(None);
         }
-        *self.attempt.lock() = Some((path.clone(), Instant::now()));
+        let attempt = &self.lanes[lane as usize].attempt;
+        *attempt.lock() = Some(Attempt {
+            path: path.clone(),
+            start_time: Instant::now(),
+        });
         File::create(&path)?.set_len(crash_count + 1)?;
         let content = extract();
         fs::remove_file(path)?;
-        *self.attempt.lock() = None;
+        *attempt.lock() = None;
         Ok(content.ok())
     }
 }

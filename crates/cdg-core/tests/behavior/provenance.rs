@@ -168,3 +168,25 @@ fn a_moved_line_keeps_the_deletion_that_joined_it() {
         [(3, deletion)]
     );
 }
+
+/// The search holds a window of 65,536 characters, whose ends fall inside lines and inside a deletion.
+#[test]
+fn every_shortened_line_of_a_large_file_is_listed() {
+    let mut lines = vec!["x".repeat(996); 150];
+    lines[70] = "y".repeat(200_000);
+    let mut fixture = Fixture::with_text(&(lines.join("\n") + "\n"));
+    let (mut offset, mut expected) = (0, Vec::new());
+    for line in &lines {
+        // One character is left, alternately before and after the deletion.
+        let start = offset + expected.len() as u64 % 2;
+        let message = fixture.edit_head((start, line.len() as u64 - 1, ""));
+        expected.push((offset, message.advance_by(1)));
+        offset += 2;
+    }
+    let head = fixture.get_head();
+    let found = fixture.document.list_line_shortenings(&head, "a").unwrap();
+    let found = found
+        .iter()
+        .map(|deletion| (deletion.offset, deletion.delta));
+    assert_eq!(Vec::from_iter(found), expected);
+}

@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 use super::*;
 use crate::checkpoint::CheckpointFile;
 use crate::extraction::ThreadContent;
+use crate::schedule::Lane;
 
 const THREAD_COUNT: u32 = 120;
 const PAGE_COUNT: usize = 7;
@@ -165,7 +166,7 @@ impl FakeWorker {
         let threads = self
             .catch_up
             .lock_schedule()
-            .list_due_threads(self.now, limit);
+            .list_due_threads(Lane::Small, self.now, limit);
         for thread in threads {
             let mut content = ThreadContent::default();
             content.thread.revision = self.catch_up.lock_schedule().get_revision(&thread).unwrap();
@@ -299,7 +300,9 @@ fn a_catalog_pass_erases_only_what_was_redacted_deleted_or_rolled_back() {
 
     let mut kept = storage.open_revisions().list_threads(0, &[], None).unwrap();
     let due_time = worker.now + Duration::from_secs(100);
-    let mut due = catch_up.lock_schedule().list_due_threads(due_time, 9);
+    let mut due = catch_up
+        .lock_schedule()
+        .list_due_threads(Lane::Small, due_time, 9);
     kept.sort();
     due.sort();
     assert_eq!((&kept[..], &due[..]), (&threads[..2], &threads[1..4]));

@@ -54,21 +54,44 @@ pub(super) struct RewrittenLine {
     pub deletion: Option<LineDeletion>,
 }
 
-fn hash_origin(index: &Index, file: FileId, insertion: Option<DeltaId>, offset: u32) -> u64 {
-    let attribution = insertion.and_then(|insertion| index.get_attribution(insertion));
-    let key = match attribution.and_then(|found| found.origin.as_ref()) {
-        Some(origin) => {
-            let delta = origin.character.delta;
-            let is_import = index.imports.iter().any(|import| import.id == delta);
-            (
-                origin.file,
-                (!is_import).then_some(delta),
-                origin.character.offset.wrapping_add(offset),
-            )
+/// Hashes the origins of the characters that one delta has inserted.
+#[derive(Clone, Copy)]
+struct OriginHasher {
+    insertion: Option<DeltaId>,
+    /// The hash of the origin's file and delta.
+    seed: u64,
+    origin_offset: u32,
+}
+
+impl OriginHasher {
+    fn new(index: &Index, file: FileId, insertion: Option<DeltaId>) -> Self {
+        let attribution = insertion.and_then(|insertion| index.get_attribution(insertion));
+        let (key, origin_offset) = match attribution.and_then(|found| found.origin.as_ref()) {
+            Some(origin) => {
+                let delta = origin.character.delta;
+                let is_import = index.imports.iter().any(|import| import.id == delta);
+                (
+                    (origin.file, (!is_import).then_some(delta)),
+                    origin.character.offset,
+                )
+            }
+            None => ((file, insertion), 0),
+        };
+        Self {
+            insertion,
+            seed: BuildHasherDefault::<DefaultHasher>::default().hash_one(key),
+            origin_offset,
         }
-        None => (file, insertion, offset),
-    };
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(key)
+    }
+
+    /// Hashes are added, so this must not be linear in `offset`. It is a step of SplitMix64.
+    fn hash_character(self, offset: u32) -> u64 {
+        let offset = u64::from(self.origin_offset.wrapping_add(offset));
+        let mut hash = (self.seed).wrapping_add(offset.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        hash ^ hash >> 31
+    }
 }
 
 /// A line break or a character other than whitespace, visible or deleted.
@@ -106,7 +129,7 @@ pub(super) fn visit_characters(
         ));
     })?;
     let content = weave.read_content(fragments.iter().map(|fragment| fragment.2.clone()))?;
-    let mut characters = content.chars();
+    let (mut characters, mut hasher) = (content.chars(), OriginHasher::new(index, file, None));
     for (offset, span, _, deleter, text_offset) in fragments {
         for (position, character) in (0..span.length).zip(&mut characters) {
             if character.is_whitespace() && character != '\n' {
@@ -118,13 +141,15 @@ pub(super) fn visit_characters(
                 id.sequence = id.sequence.wrapping_add_signed(step * position as i32);
                 id
             });
+            if hasher.insertion != insertion {
+                hasher = OriginHasher::new(index, file, insertion);
+            }
             visit(Character {
                 offset: offset + if deletion.is_none() { position } else { 0 },
                 insertion,
                 deletion,
-                origin_hash: (character != '\n').then(|| {
-                    hash_origin(index, file, insertion, text_offset + position - typed_count)
-                }),
+                origin_hash: (character != '\n')
+                    .then(|| hasher.hash_character(text_offset + position - typed_count)),
             });
         }
     }
