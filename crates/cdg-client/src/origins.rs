@@ -163,10 +163,18 @@ pub fn trace_stored_origins(
     // Files share chunks, so the authors of all files are loaded in one pass.
     let authors =
         document.load_run_authors(characters.clone().map(|(_, span)| span.character.delta))?;
-    let mut spans = Vec::new();
+    let mut spans = Vec::with_capacity(files.iter().map(|(_, spans)| spans.len()).sum());
+    let authors = Vec::from_iter(authors);
+    let mut author_index = 0;
     for (file, span) in characters {
         let delta = span.character.delta;
-        let (_, author) = authors.range(delta..).next().expect("the run was loaded");
+        // Typed text has a span for each character, so the run is usually that of the previous span.
+        if authors[author_index].0 < delta
+            || (author_index > 0 && delta <= authors[author_index - 1].0)
+        {
+            author_index = authors.partition_point(|(last_id, _)| *last_id < delta);
+        }
+        let (_, author) = &authors[author_index];
         let (message, certainty, attribution) = document.get_cause(delta)?;
         let stored = attribution.and_then(|attribution| attribution.origin.clone());
         let mut origin = stored.unwrap_or_else(|| Origin {
@@ -174,7 +182,7 @@ pub fn trace_stored_origins(
             file,
             character: CharacterId { delta, offset: 0 },
             message,
-            author: match document.has_incomplete_cause(delta) {
+            author: match attribution.is_some() && document.has_incomplete_cause(delta) {
                 true => cdg_delta::UNKNOWN_AUTHOR.into(),
                 false => author.clone(),
             },
@@ -204,8 +212,8 @@ fn update_thread_names(
     spans: &mut [TracedSpan],
 ) {
     let own_name = Arc::<str>::from(document.get_source().get_thread());
-    let mut names = BTreeMap::from_iter([(own_name.clone(), own_name)]);
-    for span in spans {
+    let mut names = BTreeMap::new();
+    for span in (spans.iter_mut()).filter(|span| *span.get_thread() != own_name) {
         let name = names
             .entry(span.get_thread().clone())
             .or_insert_with_key(|old_name| {

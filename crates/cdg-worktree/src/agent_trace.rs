@@ -3,12 +3,14 @@
 //! The format has no columns, so a line belongs to every message that wrote a character in it other
 //! than whitespace. Imported text is left out, unless an earlier thread on this disk wrote it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cdg_client::Document;
 use cdg_delta::{Certainty, Operation, Role};
 use cdg_graph::DeltaId;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -90,7 +92,8 @@ pub fn build_agent_trace(
     format_url: &dyn Fn(&str, DeltaId) -> String,
     fetch_chains: &dyn Fn(BTreeSet<MessageKey>) -> BTreeMap<MessageKey, MessageChain>,
 ) -> Result<impl Serialize + use<>> {
-    let (mut traced_files, mut links) = (Vec::new(), HashMap::<DeltaId, BTreeSet<Link>>::new());
+    let (mut traced_files, mut links) =
+        (Vec::new(), FxHashMap::<DeltaId, BTreeSet<Link>>::default());
     let entries = worktree.get_document().list_files(version)?;
     let mut sources = None;
     let paths = OriginSources::use_finder(
@@ -131,13 +134,15 @@ pub fn build_agent_trace(
     }
     let mut threads = OtherThreads::new(worktree.get_layout());
     let (mut chains, mut remote_keys) = (BTreeMap::new(), BTreeSet::new());
+    let mut known_messages = FxHashMap::default();
     let mut messages = Vec::from_iter(links.keys().copied());
     worktree.get_document().sort_for_reading(&mut messages);
     for (message, thread, _) in messages.iter().flat_map(|message| &links[message]) {
         let key = (thread.clone(), *message);
         match threads.open_replica(thread)? {
             Some(replica) => {
-                drop(chains.insert(key, read_chain(replica.get_document(), *message)?))
+                let known = known_messages.entry(thread.clone()).or_default();
+                chains.insert(key, read_chain(replica.get_document(), *message, known)?);
             }
             None => drop(remote_keys.insert(key)),
         }
@@ -145,7 +150,7 @@ pub fn build_agent_trace(
     if !remote_keys.is_empty() {
         chains.append(&mut fetch_chains(remote_keys));
     }
-    let templates = HashMap::<_, _>::from_iter(links.values().flatten().map(|link| {
+    let templates = FxHashMap::<_, _>::from_iter(links.values().flatten().map(|link| {
         let chain = chains.get(&(link.1.clone(), link.0));
         (
             link,
@@ -181,16 +186,21 @@ pub fn build_agent_trace(
 fn list_line_ranges(text: &str, spans: &[TracedSpan]) -> BTreeMap<Link, LineRanges> {
     let (mut characters, mut line) = (text.chars(), 1);
     let mut ranges: BTreeMap<Link, LineRanges> = BTreeMap::new();
-    for span in spans {
-        let link = (
-            span.origin.message,
-            span.get_thread().clone(),
-            span.origin.certainty,
-        );
+    // Typed text has a span for each character.
+    let get_key = |span: &TracedSpan| {
+        let origin = &span.origin;
+        (origin.message, origin.certainty, is_from_git(origin))
+    };
+    for group in spans.chunk_by(|left, right| {
+        get_key(left) == get_key(right) && left.get_thread() == right.get_thread()
+    }) {
+        let (message, certainty, is_imported) = get_key(&group[0]);
+        let link = (message, group[0].get_thread().clone(), certainty);
         let ranges = ranges.entry(link).or_default();
-        for character in characters.by_ref().take(span.length as usize) {
+        let length = group.iter().map(|span| span.length as usize).sum();
+        for character in characters.by_ref().take(length) {
             match ranges.last_mut() {
-                _ if character.is_whitespace() || is_from_git(&span.origin) => {
+                _ if character.is_whitespace() || is_imported => {
                     line += u64::from(character == '\n')
                 }
                 Some((_, end)) if *end + 1 >= line => *end = line,
@@ -202,14 +212,27 @@ fn list_line_ranges(text: &str, spans: &[TracedSpan]) -> BTreeMap<Link, LineRang
     ranges
 }
 
-fn read_chain(document: &mut Document, message: DeltaId) -> Result<MessageChain> {
+/// `known_messages` has the role and the parent of each message of `document` that was read before.
+fn read_chain(
+    document: &mut Document,
+    message: DeltaId,
+    known_messages: &mut FxHashMap<DeltaId, (Role, Option<DeltaId>)>,
+) -> Result<MessageChain> {
     let (mut chain, mut next) = (Vec::new(), Some(message));
     while let Some(id) = next {
-        chain.push(match document.get_run_structure(id)?.operation {
-            Operation::Message { role, .. } => (id, role),
-            _ => (id, Role::System),
-        });
-        next = document.get_message_parent(id)?;
+        let (role, parent) = match known_messages.entry(id) {
+            Entry::Occupied(entry) => *entry.get(),
+            Entry::Vacant(entry) => {
+                let role = match document.get_run_structure(id)?.operation {
+                    Operation::Message { role, .. } => role,
+                    _ => Role::System,
+                };
+                *entry.insert((role, document.get_message_parent(id)?))
+            }
+        };
+        // Only the message itself and its prompts are exported.
+        chain.extend((id == message || role == Role::User).then_some((id, role)));
+        next = parent;
     }
     Ok(chain)
 }

@@ -167,6 +167,12 @@ impl Index {
         }
     }
 
+    /// Returns the record of `id` if that has no attribution, so that it alone gives the cause and its certainty.
+    pub fn find_unattributed_record(&self, id: DeltaId) -> Option<&RunRecord> {
+        (self.runs.find_record(id))
+            .filter(|record| !self.attributions.contains_key(&record.get_id()))
+    }
+
     pub fn get_attribution(&self, id: DeltaId) -> Option<&Arc<Attribution>> {
         self.attributions.get(&self.runs.find_record(id)?.get_id())
     }

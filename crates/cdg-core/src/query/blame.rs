@@ -53,8 +53,13 @@ impl FileReader<'_> {
             } else {
                 (1, span.length.into())
             };
-            let certainty = index.get_link_certainty(span.delta);
-            let attribution = index.get_attribution(span.delta);
+            let (certainty, attribution) = match index.find_unattributed_record(span.delta) {
+                Some(record) => (record.certainty, None),
+                None => (
+                    index.get_link_certainty(span.delta),
+                    index.get_attribution(span.delta),
+                ),
+            };
             let origin = attribution.and_then(|attribution| attribution.origin.as_ref());
             let origin = origin.map(|origin| BlameOrigin {
                 delta: origin.character.delta,

@@ -161,6 +161,9 @@ impl<S: Source> Document<S> {
         delta: DeltaId,
     ) -> Result<(DeltaId, Certainty, Option<&Arc<Attribution>>)> {
         let index = &self.index;
+        if let Some(record) = index.find_unattributed_record(delta) {
+            return Ok((record.message, record.certainty, None));
+        }
         index.check_delta(delta)?;
         Ok((
             index.get_cause(delta),

@@ -19,6 +19,8 @@ use super::holds::warn_of_omitted_holds;
 use super::output::FormatArguments;
 
 const MAX_SUBJECT_LENGTH: usize = 69;
+/// Each link of an agent trace repeats the version. With more tips, links name only their message.
+const MAX_LINKED_TIP_COUNT: usize = 32;
 
 #[derive(clap::Subcommand)]
 pub enum ExportCommand {
@@ -96,18 +98,24 @@ pub fn run_export(command: ExportCommand) -> Result<()> {
         }
         ExportCommand::AgentTrace(arguments) => {
             let version = resolve_revision(&mut worktree, &arguments.revision)?;
+            let web_url = arguments.links.get_web_url(None);
+            let is_linked = version.len() <= MAX_LINKED_TIP_COUNT;
+            let own_link = Link {
+                thread: Some(&thread),
+                version: if is_linked { &version } else { &[] },
+                ..Link::default()
+            };
+            let own_url = own_link.format_url(&web_url);
             let format_url = |message_thread: &str, message| {
+                if message_thread == thread {
+                    return format!("{own_url}&message={message}");
+                }
                 let link = Link {
                     thread: Some(message_thread),
-                    version: if message_thread == thread {
-                        &version
-                    } else {
-                        &[]
-                    },
                     message: Some(message),
                     ..Link::default()
                 };
-                link.format_url(&arguments.links.get_web_url(None))
+                link.format_url(&web_url)
             };
             let record = build_agent_trace(
                 &mut worktree,

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::io::{self, BufWriter, IsTerminal, Stdout, Write};
 
 use serde::Serialize;
+use serde_json::ser::{Formatter, Serializer};
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct FormatArguments {
@@ -22,7 +23,8 @@ impl FormatArguments {
     ) -> anyhow::Result<()> {
         let mut printer = Printer::new();
         if self.json {
-            writeln!(printer.output, "{}", format_json(value)?)?;
+            write_json(&mut printer.output, value).map_err(io::Error::from)?;
+            writeln!(printer.output)?;
         } else {
             print_text(&mut printer)?;
         }
@@ -83,10 +85,37 @@ impl Printer {
     }
 }
 
+/// Also escapes the control characters that JSON permits in a string.
+struct EscapingFormatter;
+
+impl Formatter for EscapingFormatter {
+    fn write_string_fragment<W: ?Sized + Write>(
+        &mut self,
+        writer: &mut W,
+        fragment: &str,
+    ) -> io::Result<()> {
+        let format_escape = |character| format!("\\u{:04x}", character as u32);
+        writer.write_all(replace_controls(fragment, format_escape).as_bytes())
+    }
+
+    fn write_raw_fragment<W: ?Sized + Write>(
+        &mut self,
+        writer: &mut W,
+        fragment: &str,
+    ) -> io::Result<()> {
+        self.write_string_fragment(writer, fragment)
+    }
+}
+
+fn write_json(output: impl Write, value: &impl Serialize) -> serde_json::Result<()> {
+    value.serialize(&mut Serializer::with_formatter(output, EscapingFormatter))
+}
+
 /// Formats `value` as one line of JSON, with every control character as an escape.
 pub fn format_json(value: &impl Serialize) -> serde_json::Result<String> {
-    let json = serde_json::to_string(value)?;
-    Ok(replace_controls(&json, |character| format!("\\u{:04x}", character as u32)).into_owned())
+    let mut json = Vec::new();
+    write_json(&mut json, value)?;
+    Ok(String::from_utf8(json).expect("JSON is UTF-8"))
 }
 
 pub fn print_warning(warning: &str) {
@@ -97,13 +126,17 @@ pub fn escape_controls(text: &str) -> Cow<'_, str> {
     replace_controls(text, |character| character.escape_default().to_string())
 }
 
+#[inline]
 fn replace_controls(text: &str, format_escape: fn(char) -> String) -> Cow<'_, str> {
     let needs_escape = |character: char| {
         let is_bidirectional_control =
             matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
         (character.is_control() && character != '\t') || is_bidirectional_control
     };
-    if !text.contains(needs_escape) {
+    // Without an early exit, the compiler vectorizes this test.
+    let is_printable_ascii =
+        (text.bytes()).fold(true, |result, byte| result & matches!(byte, b' '..=b'~'));
+    if is_printable_ascii || !text.contains(needs_escape) {
         return text.into();
     }
     let mut escaped = String::with_capacity(text.len());
