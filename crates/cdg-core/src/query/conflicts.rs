@@ -17,9 +17,9 @@ use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
 use crate::{Conflict, ConflictKind, Document, Error, Result, Source, Unit};
 
-const OVERLAP_INDEX_NAME: &str = "overlaps-8";
+const OVERLAP_INDEX_NAME: &str = "overlaps-9";
 /// Whether each file has an overlap. It is far smaller than the overlaps themselves.
-const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-7";
+const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-8";
 
 /// The result of [`Document::check_paths`]. All other paths have no conflict.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -197,6 +197,35 @@ impl ConflictFinder<'_> {
         (!self.has_later_change(record, &latest_sides)).then_some(sides)
     }
 
+    /// Finds the concurrent replacements by `record` and by another file that stands for it, if both have stayed.
+    /// At one path, they are a collision instead.
+    pub(super) fn find_competing_replacements(self, record: &FileRecord) -> Option<Vec<DeltaId>> {
+        let (index, mut sides) = (self.index, Vec::new());
+        let replacements = index.list_replacements(record.id, self.clock);
+        replacements.first()?;
+        let get_path = |file: &'_ FileRecord| {
+            (file.path.get_winner(&index.graph, self.clock)).map(|(_, path)| path.clone())
+        };
+        let others = index.list_related_files(record.id, self.clock).into_iter();
+        let others = (others.filter(|&file| index.is_file_shown(file, self.clock)))
+            .filter_map(|file| index.files.find_record(file));
+        for other in others.filter(|other| get_path(other) != get_path(record)) {
+            let other_replacements = index.list_replacements(other.id, self.clock);
+            let pairs = (replacements.iter())
+                .flat_map(|first| other_replacements.iter().map(|second| [first.0, second.0]));
+            let is_open = |pair: &[DeltaId; 2]| {
+                are_concurrent(&index.graph, *pair)
+                    && [record, other].into_iter().all(|file| {
+                        let resolutions = self.list_resolutions(file.id);
+                        !self.has_later_change(file, pair)
+                            && !has_common_descendant(&index.graph, pair, &resolutions)
+                    })
+            };
+            sides.extend(pairs.filter(is_open).flatten());
+        }
+        Some(sides).filter(|sides| !sides.is_empty())
+    }
+
     /// Finds the removals of the other files that stand for `record`, each with a concurrent replacement by it.
     fn find_replaced_removal(self, record: &FileRecord) -> Option<Vec<DeltaId>> {
         let (graph, mut sides) = (&self.index.graph, Vec::new());
@@ -295,7 +324,8 @@ impl ConflictFinder<'_> {
                 .filter(is_listed))
             .or_else(|| self.find_edit_remove(record).filter(is_listed))
             .or_else(|| self.find_replaced_removal(record).filter(is_listed))
-            .or_else(|| self.find_type_conflict(record).filter(is_listed));
+            .or_else(|| self.find_type_conflict(record).filter(is_listed))
+            .or_else(|| self.find_competing_replacements(record).filter(is_listed));
             let binary = (self
                 .find_recorded_conflict(record, ConflictKind::Binary)
                 .filter(is_listed))
@@ -328,11 +358,19 @@ impl ConflictFinder<'_> {
         tree: &Tree,
         writes: &FileWrites,
     ) -> Vec<Conflict> {
-        let Some(state) = tree.find_state(writes.file) else {
-            return Vec::new();
-        };
-        let mut conflicts = Vec::from_iter(self.list_file_conflicts(&state));
-        for operation in &writes.operations {
+        (tree.find_state(writes.file)).map_or(Vec::new(), |state| {
+            self.list_conflicts_after(&state, &writes.operations)
+        })
+    }
+
+    /// As [`Self::list_remaining_conflicts`], for the `operations` of the file of `state`.
+    pub(super) fn list_conflicts_after(
+        self,
+        state: &FileState,
+        operations: &[Operation],
+    ) -> Vec<Conflict> {
+        let mut conflicts = Vec::from_iter(self.list_file_conflicts(state));
+        for operation in operations {
             let (kind, sides) = match operation {
                 Operation::MarkConflict { record, .. } => decode_tree_conflict(record).unzip(),
                 Operation::RenameFile { .. } => (Some(ConflictKind::Rename), None),
@@ -342,7 +380,7 @@ impl ConflictFinder<'_> {
             conflicts.retain(|conflict| Some(conflict.kind) != kind);
             let recorded = kind.zip(sides);
             conflicts.extend(
-                recorded.map(|(kind, sides)| self.create_recorded_conflict(kind, &state, sides)),
+                recorded.map(|(kind, sides)| self.create_recorded_conflict(kind, state, sides)),
             );
         }
         conflicts
@@ -458,7 +496,7 @@ impl<S: Source> Document<S> {
     fn complete_conflict_page(
         &mut self,
         version: &[DeltaId],
-        (mut conflicts, states): (Vec<Conflict>, Vec<FileState>),
+        (mut conflicts, mut states): (Vec<Conflict>, Vec<FileState>),
         mut skip_count: usize,
         limit: Option<usize>,
         unit: Unit,
@@ -467,9 +505,12 @@ impl<S: Source> Document<S> {
         skip_count -= conflicts.drain(..skip_count.min(conflicts.len())).len();
         let (mut batch_size, limit) = limit.map_or((usize::MAX, usize::MAX), |limit| (1, limit));
         conflicts.truncate(limit);
-        if states.is_empty() {
+        if states.is_empty() || conflicts.len() == limit {
             return Ok(conflicts);
         }
+        // Only a scan of the whole file proves that it has no overlap.
+        let checked = self.load_file_index::<bool>(CONFLICTED_FILE_INDEX_NAME, clock);
+        states.retain(|state| checked.get_entry(state.entry.file) != Some(false));
         let mut stored = self.load_file_index::<FileOverlaps>(OVERLAP_INDEX_NAME, clock);
         for (index, state) in states.iter().enumerate() {
             if conflicts.len() == limit {
@@ -602,9 +643,14 @@ impl<S: Source> Document<S> {
         })
     }
 
-    pub(crate) fn has_edit_remove_conflict(&self, state: &FileState, clock: Clock) -> bool {
+    pub(crate) fn has_file_conflict(
+        &self,
+        kind: ConflictKind,
+        state: &FileState,
+        clock: Clock,
+    ) -> bool {
         let mut conflicts = self.create_finder(clock, None).list_file_conflicts(state);
-        conflicts.any(|conflict| conflict.kind == ConflictKind::EditRemove)
+        conflicts.any(|conflict| conflict.kind == kind)
     }
 
     pub(super) fn create_finder(

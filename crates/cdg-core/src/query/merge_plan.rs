@@ -99,6 +99,7 @@ impl<S: Source> Document<S> {
         }
         self.protect_kept_files(&mut writes);
         self.carry_conflicts(&mut writes, sides, clock);
+        self.check_tree_postconditions(&mut writes, &common_files, (&versions, sides), clock)?;
         for FileCheck { state, .. } in &mut files {
             state.entry.path = self.find_assigned_path(state);
         }

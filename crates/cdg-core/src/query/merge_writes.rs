@@ -108,6 +108,12 @@ impl Index {
             .then_some(file.id)
     }
 
+    /// Returns whether `clock` has created `file`, unless that is imported, and has not removed it.
+    pub(super) fn is_file_shown(&self, file: FileId, clock: Clock) -> bool {
+        !matches!(file, FileId::Created(id) if !self.graph.includes(clock, id))
+            && (self.files.find_record(file)).is_none_or(|record| !self.is_removed(record, clock))
+    }
+
     /// Returns whether `side` has changed `file` to keep it, whatever its content: by a user's resolution, or
     /// beside the file by which a merge in `other_side` has replaced it, as the two hold different edits.
     pub(super) fn is_kept_deliberately(
@@ -115,10 +121,7 @@ impl Index {
         file: FileId,
         [side, other_side]: [Clock; 2],
     ) -> bool {
-        let is_shown = |kept: FileId| {
-            !matches!(kept, FileId::Created(id) if !self.graph.includes(side, id))
-                && (self.files.find_record(kept)).is_some_and(|kept| !self.is_removed(kept, side))
-        };
+        let is_shown = |kept| self.is_file_shown(kept, side);
         self.files.find_record(file).is_some_and(|record| {
             let mut removals = record.removals.list_past_writes(&self.graph, other_side);
             let is_replaced = removals.any(|&(id, ())| {

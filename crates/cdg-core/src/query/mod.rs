@@ -31,6 +31,7 @@ mod text_conflicts;
 mod text_fragments;
 mod timeline;
 mod transcript;
+mod tree_postconditions;
 mod write_log;
 
 pub use blame::{BlameOrigin, BlameSpan, ChangeSpan};

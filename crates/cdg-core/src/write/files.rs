@@ -14,7 +14,7 @@ use cdg_graph::DeltaId;
 use super::transaction::{PendingText, TreeStatus};
 use crate::tree::{FileState, Tree};
 use crate::unit::OffsetMap;
-use crate::{Document, Error, FileEntry, Result, Source, Transaction, Unit};
+use crate::{ConflictKind, Document, Error, FileEntry, Result, Source, Transaction, Unit};
 
 /// The greatest length, in Unicode scalar values, to which an edit may grow a text file.
 pub const MAX_FILE_LENGTH: usize = 1 << 28;
@@ -334,9 +334,16 @@ impl<S: Source> Transaction<'_, S> {
             .or(tree.paths.list_claimants(path).first().copied());
         let file = file.ok_or_else(|| Error::FileNotFound(path.to_owned()))?;
         let state = tree.find_claim(file).expect("the file is visible").clone();
+        let [has_rename, has_edit_remove] = [ConflictKind::Rename, ConflictKind::EditRemove]
+            .map(|kind| self.document.has_file_conflict(kind, &state, self.clock));
+        // The accepted path is a user's write, which no concurrent write may silently replace.
+        if has_rename {
+            let path = state.entry.path.clone();
+            self.add_run(Operation::RenameFile { file, path }, RunBody::default())?;
+        }
         // Only a change keeps a removed file. Without one that follows the removal, a later removal that
         // knows only the conflicting changes would hide all that the user has accepted.
-        if self.document.has_edit_remove_conflict(&state, self.clock) {
+        if has_edit_remove {
             let mode = state.entry.mode;
             self.write_with_merge_actor(|writes| {
                 writes.add_run(Operation::SetMode { file, mode }, RunBody::default())

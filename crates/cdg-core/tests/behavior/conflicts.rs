@@ -518,3 +518,33 @@ fn merge_finds_the_same_overlaps_as_a_full_scan() {
     }
     assert!(conflict_count > 50);
 }
+
+#[test]
+fn unchecked_deletions_of_different_copies_of_a_line_are_a_conflict() {
+    let text = "import os\nfirst\nsecond\nthird\nimport os\nlast\n";
+    // A line is deleted with the line break after it or before it, by one splice or by keystrokes.
+    let keystrokes = Vec::from_iter((29..39).rev().map(|offset| (offset, 1, "")));
+    for second_deletion in [&[(29, 10, "")][..], &[(28, 10, "")], &keystrokes] {
+        let mut fixture = Fixture::with_text(text);
+        let base = fixture.get_head();
+        (fixture.write(|writes| writes.edit_file("a", second_deletion, Unit::Scalar))).unwrap();
+        fixture.edit_at(&base, (0, 10, ""));
+        assert_eq!(fixture.read_text("a"), "first\nsecond\nthird\nlast\n");
+        let (head, conflicts) = (fixture.get_head(), list_conflicts(&mut fixture));
+        assert_eq!(conflicts.len(), 1);
+        let detail = (fixture.document).describe_conflict(&head, &conflicts[0], Unit::Scalar);
+        let mut texts = detail.unwrap().sides.into_iter().flat_map(|side| side.text);
+        assert!(texts.any(|text| text.contains("import os")));
+        fixture.edit_head((19, 0, "import os\n"));
+        assert_eq!(list_conflicts(&mut fixture), []);
+    }
+}
+
+#[test]
+fn unchecked_deletions_of_one_copy_of_a_line_are_no_conflict() {
+    let mut fixture = Fixture::with_text("import os\nfirst\nsecond\nthird\nimport os\nlast\n");
+    let base = fixture.get_head();
+    fixture.edit_head((29, 10, ""));
+    fixture.edit_at(&base, (29, 10, ""));
+    assert_eq!(list_conflicts(&mut fixture), []);
+}

@@ -28,8 +28,6 @@ pub enum WordEvent {
     DeleteCopy,
     /// A user who does not see the word has removed a file of its name.
     RemoveUnseen,
-    /// A user has deleted one of two copies in a file. Another may concurrently delete the other one.
-    DeleteRepetition,
     /// A user has ended a conflict with two copies in a file, which a concurrent rewrite of one does not undo.
     KeepRepetition,
     /// A user has ended a conflict that showed this many copies. Each concurrent deletion deletes one of them.
@@ -230,12 +228,6 @@ impl Ledger {
         let removals = select(|event| event == WordEvent::RemoveUnseen);
         let others = version & (self.merges | deletions | copy_deletions | removals);
         if list_transactions(copy_deletions).any(|deletion| others & !self.versions[deletion] != 0)
-        {
-            possibly_deleted = live;
-        }
-        let repetitions = select(|event| event == WordEvent::DeleteRepetition);
-        if list_transactions(repetitions)
-            .any(|deletion| repetitions & !self.versions[deletion] != 0)
         {
             possibly_deleted = live;
         }

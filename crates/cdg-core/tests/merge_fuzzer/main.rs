@@ -89,9 +89,7 @@ fn histories_that_once_violated_the_ledger_keep_every_edit() {
 #[test]
 #[should_panic(expected = "violate the ledger")]
 fn the_known_rare_histories_keep_every_edit() {
-    let mut seeds = vec![
-        7293475, 8264590, 11008534, 12016547, 12024844, 12039043, 12059708, 12153996,
-    ];
+    let mut seeds = vec![21049041, 21092961, 22005646, 23175300, 23182486];
     seeds.retain(|&seed| run_history(&History::generate(seed)).is_err());
     assert!(seeds.is_empty(), "the seeds {seeds:?} violate the ledger");
 }

@@ -265,11 +265,6 @@ impl Simulation {
                         false => WordEvent::DeleteCopy,
                     }
                 }
-                [old_count, count] if count < old_count => {
-                    self.ledger
-                        .add_word_event(word, WordEvent::DeleteRepetition);
-                    WordEvent::Confirm(count)
-                }
                 [old_count, count] if old_count != count => WordEvent::Confirm(count),
                 [_, count] if list_words(confirmed).any(|other| other == word) => {
                     WordEvent::Confirm(count)

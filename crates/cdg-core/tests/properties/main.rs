@@ -8,6 +8,7 @@ mod model;
 mod model_comments;
 mod model_conflicts;
 mod model_excerpts;
+mod model_lost_lines;
 mod model_merge_writes;
 mod model_overlaps;
 

@@ -145,12 +145,21 @@ impl Version<'_> {
             writes.iter().any(|write| write.1 == FileMode::Symlink)
                 || writes.iter().all(|write| write.0.actor.0 >> 56 == 0)
         });
-        let is_open = |sides: &[DeltaId]| {
+        let is_open_in = |file: &File, sides: &[DeltaId]| {
             !self.is_resolved(file, sides)
-                && !changes.iter().any(|&change| {
-                    self.descends_from_all(change, sides) && !self.is_merge_splice(file, change)
-                })
+                && !self
+                    .list_file_deltas(file.id, is_change)
+                    .iter()
+                    .any(|&change| {
+                        self.descends_from_all(change, sides) && !self.is_merge_splice(file, change)
+                    })
         };
+        let is_open = |sides: &[DeltaId]| is_open_in(file, sides);
+        let mut competing_replacements = Vec::new();
+        for (other, mut pairs) in self.list_competing_replacements(file) {
+            pairs.retain(|pair| is_open(pair) && is_open_in(&other, pair));
+            competing_replacements.extend(pairs.concat());
+        }
         let mut replaced_removals = self.list_replaced_removals(file.id);
         replaced_removals.retain(|pair| is_open(pair));
         let replaced_removals = Some(replaced_removals.concat()).filter(|sides| !sides.is_empty());
@@ -160,6 +169,7 @@ impl Version<'_> {
             modes
                 .and_then(find_competing_writes)
                 .or_else(|| self.find_crossed_writes(file, get_written_mode)),
+            Some(competing_replacements).filter(|sides| !sides.is_empty()),
         ];
         let edit_remove = candidates
             .into_iter()

@@ -1,6 +1,6 @@
 //! The rules of the model for a merge's own writes that are concurrent with a user's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cdg_delta::{FileId, Operation};
@@ -13,7 +13,7 @@ use crate::model::{File, Version, is_removal};
 type Root = (FileId, Option<DeltaId>, u32);
 
 impl Version<'_> {
-    fn are_concurrent(&self, first: DeltaId, second: DeltaId) -> bool {
+    pub fn are_concurrent(&self, first: DeltaId, second: DeltaId) -> bool {
         !self.model.is_ancestor(first, second) && !self.model.is_ancestor(second, first)
     }
 
@@ -49,10 +49,10 @@ impl Version<'_> {
         replacements
     }
 
-    /// Lists each replacement of a file by `file` with each other removal that is concurrent with it.
-    pub fn list_replaced_removals(&self, file: FileId) -> Vec<[DeltaId; 2]> {
-        let (all_replacements, mut pairs) = (self.list_all_replacements(), Vec::new());
-        let mut related_files = std::collections::BTreeSet::from([file]);
+    /// Lists the other files that merges have replaced by `file` or it by, in any number of steps.
+    fn list_related_files(&self, file: FileId) -> BTreeSet<FileId> {
+        let all_replacements = self.list_all_replacements();
+        let mut related_files = BTreeSet::from([file]);
         for &(_, removed, kept) in all_replacements
             .iter()
             .cycle()
@@ -63,6 +63,33 @@ impl Version<'_> {
             }
         }
         related_files.remove(&file);
+        related_files
+    }
+
+    /// Lists each related file that has stayed at another path, with concurrent replacements by `file` and by it.
+    pub fn list_competing_replacements(&self, file: &File) -> Vec<(File, Vec<[DeltaId; 2]>)> {
+        let (related_files, mut others) = (self.list_related_files(file.id), self.list_all_files());
+        others.retain(|other| {
+            related_files.contains(&other.id)
+                && !other.is_removed
+                && other.claimed_path != file.claimed_path
+        });
+        let competitors = others.into_iter().map(|other| {
+            let mut pairs = Vec::new();
+            for first in self.list_replacements(file.id).into_keys() {
+                let seconds = self.list_replacements(other.id).into_keys();
+                pairs.extend(seconds.map(|second| [first, second]));
+            }
+            pairs.retain(|&[first, second]| self.are_concurrent(first, second));
+            (other, pairs)
+        });
+        competitors.collect()
+    }
+
+    /// Lists each replacement of a file by `file` with each other removal that is concurrent with it.
+    pub fn list_replaced_removals(&self, file: FileId) -> Vec<[DeltaId; 2]> {
+        let (all_replacements, mut pairs) = (self.list_all_replacements(), Vec::new());
+        let related_files = self.list_related_files(file);
         for replacement in self.list_replacements(file).into_keys() {
             for removal in related_files
                 .iter()

@@ -176,7 +176,8 @@ impl Text<'_> {
     fn has_adjacent_correction(&self, lines: &Range<usize>, sides: &[DeltaId]) -> bool {
         let has_unseen_deletion = |correction: DeltaId| {
             self.edits.iter().any(|edit| {
-                (lines.clone().skip(1)).any(|line| edit.slot == 2 * line)
+                edit.deleted.is_some()
+                    && (2 * lines.start + 1..2 * lines.end).contains(&edit.slot)
                     && !self.is_in_version(edit.id, &[correction])
                     && !self.version.descends_from_all(edit.id, sides)
                     && !self.version.is_merge_splice(self.file, edit.id)
@@ -429,9 +430,13 @@ impl Text<'_> {
         record: &ConflictRecord,
         (offset, length): (u32, u32),
     ) -> Option<Region> {
-        let (start, end) = self
-            .file
-            .map_range(&self.version.model.deltas[&id], offset, length);
+        let delta = &self.version.model.deltas[&id];
+        let (start, mut end) = self.file.map_range(delta, offset, length);
+        if length == 0 {
+            let (next, _) = self.file.map_range(delta, offset, 1);
+            let text_length = self.starts[self.starts.len() - 1] as u64;
+            end = if next < start { text_length } else { next };
+        }
         let lines = self.find_lines(start, end);
         let widen_lines = |margin: usize| lines.start.saturating_sub(margin)..lines.end + margin;
         let list_effects =
@@ -476,10 +481,8 @@ impl Text<'_> {
             edit.deleted.is_none()
                 && lines.contains(&(edit.slot / 2))
                 && self.is_in_version(edit.id, &[id])
-                && !record
-                    .sides
-                    .iter()
-                    .any(|version| self.is_in_version(edit.id, version))
+                && (!(record.sides.iter()).any(|version| self.is_in_version(edit.id, version))
+                    || (edit.revived.is_some() && !self.is_in_version(edit.id, &sides)))
         });
         let seen_deltas = if is_in_one_version || has_added_text {
             &[id]
@@ -564,14 +567,41 @@ impl Version<'_> {
             );
         }
         regions.extend(text.list_unchecked_regions());
-        for (range, sides) in self.list_merge_races(file) {
+        let mut races = Vec::new();
+        let concurrent_lines = Vec::from_iter((0..text.starts.len()).filter(|line| {
+            let edits = text.edits.iter().filter(|edit| edit.slot == 2 * line + 1);
+            self.model
+                .list_maximal(&list_ids(&Vec::from_iter(edits)))
+                .len()
+                > 1
+        }));
+        for (range, sides) in [
+            self.list_merge_races(file),
+            self.list_lost_lines(file, &concurrent_lines),
+        ]
+        .concat()
+        {
             let lines = text.find_lines(range.start as u64, range.end as u64);
-            if !text.is_settled(sides, None) && !text.is_corrected(&lines, &sides) {
-                regions.push((lines, sides.to_vec()));
+            if !self.is_resolved(file, &sides) && !text.is_corrected(&lines, &sides) {
+                if !text.is_settled(sides, None) {
+                    regions.push((lines.clone(), sides.to_vec()));
+                }
+                races.push((lines, sides.to_vec()));
             }
         }
-        let regions = text.join_regions(regions).into_iter();
-        regions
+        let starts = Vec::from_iter(regions.iter().map(|(lines, _)| lines.start));
+        let mut regions = text.join_regions(regions);
+        for (lines, sides) in &mut regions {
+            let is_inside = |start: &&usize| (lines.start..=lines.end).contains(start);
+            if starts.iter().filter(is_inside).count() == 1 {
+                continue;
+            }
+            let parts = (races.iter())
+                .filter(|(part, _)| lines.start <= part.end && part.start <= lines.end);
+            sides.extend(parts.flat_map(|(_, sides)| sides));
+            *sides = Vec::from_iter(BTreeSet::from_iter(sides.iter().copied()));
+        }
+        (regions.into_iter())
             .filter(|(lines, sides)| !text.is_side_restored(lines, sides))
             .map(|(lines, sides)| {
                 let range = text.starts[lines.start]..text.starts[lines.end];

@@ -177,6 +177,11 @@ impl<S: Source> Document<S> {
                 };
                 listed_lines.extend(indexes.map(|line| lines.get_line(line).into()));
             }
+            // The other side's decision is in another file, so its deletions do not apply to these characters.
+            if target != source {
+                let resolved = doubts.lines.resolved.iter().cloned();
+                doubts.lines.doubtful.extend(resolved);
+            }
             let merge_deletions =
                 (index.spans.iter()).flat_map(|span| other.list_imposed_deletions(span));
             let get_texts = |indexes: Vec<usize>| {
@@ -217,8 +222,10 @@ impl<S: Source> Document<S> {
                 .into_iter()
                 .filter(|line| is_deleted(line));
             (doubts.lines.equal_to_deleted).extend(equal_lines.map(String::from));
-            // A merge has brought back the old text of a line, which a user may have edited too.
-            for span in index.spans.iter().filter(|span| span.merge_edit.is_some()) {
+            // A user may have edited the line too. Only equal text then relates it to a deletion in a recreated
+            // file, or in the old text that a merge has brought back.
+            let spans = index.spans.iter();
+            for span in spans.filter(|span| files.len() > 1 || span.merge_edit.is_some()) {
                 let parts = list_line_parts(&lines, span.get_range());
                 let parts = parts.filter(|(_, part)| is_deleted(lines.get_text(part.clone())));
                 (doubts.lines.equal_to_deleted)

@@ -221,7 +221,11 @@ impl<S: Source> WritePlanner<'_, S> {
         let other_clock = self.sides.get_clocks(files[1].1)[0];
         let has_undecided_removal = kept != other
             && self.has_user_removal(kept, files[0].1)
-            && (self.document).has_edit_remove_conflict(&self.get_union_state(other), other_clock);
+            && (self.document).has_file_conflict(
+                ConflictKind::EditRemove,
+                &self.get_union_state(other),
+                other_clock,
+            );
         if mode_side.is_none()
             || has_undecided_removal
             || (keeps_registers && modes[0] != modes[1])

@@ -49,6 +49,21 @@ pub(super) fn list_line_deletions(excerpts: &[Excerpt], ancestor_index: usize) -
     ranges
 }
 
+impl Index {
+    /// Returns whether two insertions of one text are concurrent, or copies of one original. A copy stands for its
+    /// original too.
+    pub(super) fn are_twins(&self, pair: [DeltaId; 2]) -> bool {
+        let find_original = |id| {
+            let origin = self.get_attribution(id)?.origin.as_ref()?;
+            origin.thread.is_none().then_some(origin.character.delta)
+        };
+        let roots = pair.map(|id| find_original(id).unwrap_or(id));
+        (pair[0] != pair[1] && roots[0] == roots[1])
+            || are_concurrent(&self.graph, pair)
+            || (roots != pair && are_concurrent(&self.graph, roots))
+    }
+}
+
 impl MergedText<'_> {
     /// Lists the lines of the text in `ranges` that `side` shows, and the other side has deleted.
     fn list_deleted_lines(&mut self, side: Clock, ranges: &[Range<u32>]) -> Result<DeletedLines> {
@@ -104,22 +119,11 @@ impl MergedText<'_> {
             true => intersect_ranges(&ranges, &self.list_edited_ranges(first_side)?),
             false => ranges.clone(),
         };
-        // A copy stands for its original too.
-        let find_original = |id| {
-            let origin = index.get_attribution(id)?.origin.as_ref()?;
-            origin.thread.is_none().then_some(origin.character.delta)
-        };
-        let are_twins = |pair: [DeltaId; 2]| {
-            let roots = pair.map(|id| find_original(id).unwrap_or(id));
-            (pair[0] != pair[1] && roots[0] == roots[1])
-                || are_concurrent(&index.graph, pair)
-                || are_concurrent(&index.graph, roots)
-        };
         let mut crossings = Vec::new();
         for (line, second) in self.list_deleted_lines(first_side, &edited_ranges)? {
             let mut pairs = (first_lines.get(&line).into_iter().flatten())
                 .flat_map(|left| second.iter().map(move |right| [*left, *right]));
-            let pair = pairs.find(|pair| are_twins(pair.map(|(_, id)| id)));
+            let pair = pairs.find(|pair| index.are_twins(pair.map(|(_, id)| id)));
             crossings.extend(pair.map(|pair| (line, pair.map(|(offset, _)| offset))));
         }
         if crossings.is_empty() {

@@ -229,9 +229,15 @@ impl<S: Source> Document<S> {
                 };
             }
             // A side's last edit may precede edits that both merged versions have.
+            // A further side that they both have is there to show text which those edits have deleted.
             let mut get_clock = |deltas: &[DeltaId]| {
-                let clock = self.get_clock(deltas)?;
-                Ok(self.index.graph.join_clocks(clock, merge_base))
+                let (clock, graph) = (self.get_clock(deltas)?, &mut self.index.graph);
+                let is_earlier = overlap.deltas.len() > 2
+                    && deltas.iter().all(|&id| graph.includes(merge_base, id));
+                Ok(match is_earlier {
+                    true => clock,
+                    false => graph.join_clocks(clock, merge_base),
+                })
             };
             let union_clock = get_clock(&overlap.deltas)?;
             let clocks = groups.iter().map(|group| get_clock(group));

@@ -3,9 +3,10 @@
 //! Each line and each gap between lines is a *slot*: `2k` is the gap before line `k`, and `2k + 1`
 //! is that line. Text that was deleted at the start of a line is in the gap before it.
 
+use std::cell::OnceCell;
 use std::ops::{Range, RangeInclusive};
 
-use cdg_graph::{ActorId, Clock, DeltaId, Graph};
+use cdg_graph::{ActorId, Clock, DeltaId, Frontier, Graph};
 use cdg_text::{Ancestor, CancelledDeletion, Span, Weave};
 use rustc_hash::FxHashMap;
 
@@ -19,9 +20,11 @@ const MIN_INDEXED_VERSION_COUNT: usize = 16;
 
 /// Adjacent characters of one slot that consecutive deltas inserted or deleted, or that one delta revived.
 pub(super) struct EditSpan {
-    slot: usize,
+    pub slot: usize,
+    /// Whether they are deleted, and at the start or the end of a line.
+    pub is_at_line_boundary: bool,
     /// The indexes of the characters in the file, counting deleted ones.
-    positions: Range<u32>,
+    pub positions: Range<u32>,
     /// The index of the first character in the content of the weave.
     content_start: u32,
     pub first_id: DeltaId,
@@ -34,12 +37,26 @@ pub(super) struct EditSpan {
 }
 
 impl EditSpan {
-    fn get_id(&self, index: u32) -> DeltaId {
+    pub fn get_id(&self, index: u32) -> DeltaId {
         let distance = index.wrapping_mul(self.step as u32);
         DeltaId::new(
             self.first_id.actor,
             self.first_id.sequence.wrapping_add(distance),
         )
+    }
+
+    /// For a deletion, returns the delta that has inserted the character at `index`, unless that is imported.
+    pub fn get_deleted_insertion(&self, index: u32) -> Option<DeltaId> {
+        let deleted = self.deleted?;
+        Some(
+            deleted
+                .origin?
+                .advance_by(index * u32::from(deleted.is_typed)),
+        )
+    }
+
+    pub fn get_content_range(&self) -> Range<u32> {
+        self.content_start..self.content_start + self.positions.len() as u32
     }
 
     /// Lists the position and the edit of each character.
@@ -56,6 +73,10 @@ impl EditSpan {
 
     pub fn is_deletion(&self) -> bool {
         self.deleted.is_some()
+    }
+
+    pub fn is_revival(&self) -> bool {
+        self.cancelled.is_some()
     }
 
     pub fn get_earliest_id(&self) -> DeltaId {
@@ -136,13 +157,7 @@ impl Effect {
             let (part_count, part_length) = if is_uniform { (1, length) } else { (length, 1) };
             for index in 0..part_count {
                 let id = span.get_id(index);
-                let insertion = span.deleted.and_then(|deleted| {
-                    Some(
-                        deleted
-                            .origin?
-                            .advance_by(index * u32::from(deleted.is_typed)),
-                    )
-                });
+                let insertion = span.get_deleted_insertion(index);
                 if !graph.includes(clock, id) || graph.includes(other_clock, id) {
                     continue;
                 }
@@ -207,7 +222,20 @@ impl<'a> SpanIndex<'a> {
     }
 }
 
+/// Returns the causally maximal ones of `ids`.
+pub(super) fn reduce_edits(graph: &Graph, mut ids: Vec<DeltaId>) -> Frontier {
+    ids.sort_unstable_by(|first, second| second.cmp(first));
+    ids.dedup_by_key(|id| id.actor);
+    graph.reduce_frontier(&ids)
+}
+
+pub(super) fn list_latest_ids(spans: &[EditSpan]) -> Vec<DeltaId> {
+    spans.iter().map(EditSpan::get_latest_id).collect()
+}
+
 pub(super) struct EditMap {
+    /// For each line up to the last one with a span, its causally maximal edits.
+    line_tips: Vec<OnceCell<Frontier>>,
     spans: Vec<EditSpan>,
     /// The index of the first span of each slot, up to the last slot that has one.
     slot_starts: Vec<usize>,
@@ -237,6 +265,9 @@ impl EditMap {
                 let line = advance_to(offset);
                 spans.push(EditSpan {
                     slot: 2 * line + usize::from(lines.get_start(line) < offset),
+                    is_at_line_boundary: offset == lines.get_start(line)
+                        || offset + u32::from(line + 1 < lines.get_count())
+                            == lines.get_start(line + 1),
                     positions: position..position + span.length,
                     content_start: fragment.content_start,
                     first_id: deleter.id,
@@ -255,6 +286,7 @@ impl EditMap {
                     .clamp(start + 1, span.length);
                 let create_span = |first_id, step, cancelled| EditSpan {
                     slot: 2 * line + 1,
+                    is_at_line_boundary: false,
                     positions: position + start..position + end,
                     content_start: fragment.content_start + start,
                     first_id,
@@ -282,6 +314,7 @@ impl EditMap {
             slot_starts.resize(slot_starts.len().max(span.slot + 1), index);
         }
         Ok(Self {
+            line_tips: vec![OnceCell::new(); slot_starts.len() / 2],
             spans,
             slot_starts,
             line_positions: FxHashMap::default(),
@@ -297,9 +330,7 @@ impl EditMap {
                 gaps.extend(self.list_slots(2 * line..=2 * line));
             }
         }
-        let ranges = (gaps.iter())
-            .map(|span| span.content_start..span.content_start + span.positions.len() as u32);
-        let text = weave.read_content(ranges)?;
+        let text = weave.read_content(gaps.iter().map(|span| span.get_content_range()))?;
         let characters = (gaps.iter())
             .flat_map(|span| (span.positions.clone()).map(|position| (span.slot / 2, position + 1)))
             .zip(text.chars());
@@ -309,7 +340,11 @@ impl EditMap {
         Ok(())
     }
 
-    fn list_slots(&self, slots: RangeInclusive<usize>) -> &[EditSpan] {
+    pub fn list_spans(&self) -> &[EditSpan] {
+        &self.spans
+    }
+
+    pub fn list_slots(&self, slots: RangeInclusive<usize>) -> &[EditSpan] {
         let get_start =
             |slot: usize| (self.slot_starts.get(slot).copied()).unwrap_or(self.spans.len());
         &self.spans[get_start(*slots.start())..get_start(slots.end() + 1)]
@@ -352,9 +387,27 @@ impl EditMap {
         })
     }
 
-    /// Lists the deletions at the start of `line`.
-    pub fn list_gap_edits(&self, line: usize) -> &[EditSpan] {
-        self.list_slots(2 * line..=2 * line)
+    /// Lists the edits of `lines` and of the gaps between them.
+    pub fn list_inner_edits(&self, lines: &Range<usize>) -> &[EditSpan] {
+        match lines.is_empty() {
+            true => &[],
+            false => self.list_slots(2 * lines.start + 1..=2 * lines.end - 1),
+        }
+    }
+
+    /// Returns the causally maximal ones of [`Self::list_line_edits`].
+    pub fn get_line_tips(&self, graph: &Graph, line: usize) -> &[DeltaId] {
+        let reduce_line = || reduce_edits(graph, list_latest_ids(self.list_line_edits(line)));
+        (self.line_tips.get(line)).map_or(&[], |tips| tips.get_or_init(reduce_line))
+    }
+
+    /// Returns the causally maximal edits of the gap before `line`, and of the lines around it.
+    pub fn list_gap_tips(&self, graph: &Graph, line: usize) -> Frontier {
+        let mut ids = list_latest_ids(self.list_slots(2 * line..=2 * line));
+        for line in line.saturating_sub(1)..=line {
+            ids.extend(self.get_line_tips(graph, line));
+        }
+        reduce_edits(graph, ids)
     }
 
     pub fn list_line_edits(&self, line: usize) -> &[EditSpan] {

@@ -10,6 +10,7 @@ mod excerpts;
 mod later_edits;
 mod line_breaks;
 mod line_counts;
+mod lost_lines;
 mod lost_text;
 mod markers;
 mod merge_check;

@@ -10,7 +10,7 @@ use cdg_delta::ConflictRecord;
 use cdg_graph::{ActorId, Clock, DeltaId, Frontier, Graph};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::edit_map::{EditMap, EditSpan, Effect, SpanIndex};
+use super::edit_map::{EditMap, EditSpan, Effect, SpanIndex, list_latest_ids, reduce_edits};
 use crate::query::lines::Lines;
 use crate::query::merge_sides::{MergeSides, has_common_descendant};
 
@@ -65,10 +65,11 @@ fn list_mixed_lines(
     let get_clock = |id: &DeltaId| graph.get_delta_clock(*id).expect("the edit was ingested");
     lines.filter_map(move |line| {
         let spans = Some(edits.list_line_edits(line)).filter(|spans| spans.len() > 1)?;
-        let tips = reduce_edits(graph, list_latest_ids(spans));
+        let tips = edits.get_line_tips(graph, line);
         let is_common = |tip: DeltaId| sides.iter().all(|&side| graph.is_ancestor(tip, side));
         let tips = Frontier::from_iter(tips.iter().copied().filter(|&tip| !is_common(tip)));
         let target = get_clock(tips.first()?);
+        tips.get(1)?;
         let spans = &SpanIndex::new(spans, tips.len());
         let is_mixed = tips[1..].iter().map(get_clock).any(|source| {
             let [first, second] = compute_effects(graph, spans, MergeSides { target, source });
@@ -92,6 +93,9 @@ struct Region {
     /// The records from which a correction must descend too, because no side shows what their merges did.
     records: Vec<DeltaId>,
 }
+
+/// Two concurrent edits of different copies of one text, and the range of their conflict.
+pub(super) type Race = (Range<u32>, [DeltaId; 2]);
 
 impl Region {
     fn new(lines: Range<usize>, sides: Vec<DeltaId>) -> Self {
@@ -146,12 +150,6 @@ pub(super) struct OverlapFinder<'a> {
     pub missing_keystrokes: &'a mut Vec<DeltaId>,
 }
 
-fn reduce_edits(graph: &Graph, mut ids: Vec<DeltaId>) -> Frontier {
-    ids.sort_unstable_by(|first, second| second.cmp(first));
-    ids.dedup_by_key(|id| id.actor);
-    graph.reduce_frontier(&ids)
-}
-
 /// As [`reduce_edits`], but keeps the two latest `ids` if one descends from all others. A source that
 /// git has reverted can conflict with its own ancestor.
 fn reduce_sides(graph: &Graph, mut ids: Vec<DeltaId>) -> Frontier {
@@ -163,10 +161,6 @@ fn reduce_sides(graph: &Graph, mut ids: Vec<DeltaId>) -> Frontier {
         .copied()
         .chain([last])
         .collect()
-}
-
-fn list_latest_ids(spans: &[EditSpan]) -> Vec<DeltaId> {
-    spans.iter().map(EditSpan::get_latest_id).collect()
 }
 
 fn join_regions(graph: &Graph, mut regions: Vec<Region>) -> Vec<Region> {
@@ -242,24 +236,45 @@ pub(super) fn find_nearest_effects(
 
 impl OverlapFinder<'_> {
     /// Lists the overlaps that the rest of the file cannot change. `recorded_regions` are those of the
-    /// unresolved `merges`. `merge_races` have a merge's edit, and a concurrent one of the same text.
-    /// Each overlap has the result of [`Self::widen_to_corrections`].
+    /// unresolved `merges`. Each overlap has the result of [`Self::widen_to_corrections`].
     pub fn find_overlaps(
         &mut self,
         recorded_regions: &[(&CheckedMerge, Range<u32>)],
-        merge_races: &[(Range<u32>, [DeltaId; 2])],
+        races: &[Race],
     ) -> Vec<(Overlap, Option<Range<usize>>)> {
         let (mut recorded_regions, recorded_line) = self.find_recorded_regions(recorded_regions);
         let (mut regions, unchecked_line) = self.find_unchecked_regions(recorded_line);
         let mut undecided_line = recorded_line.min(unchecked_line);
         regions.append(&mut recorded_regions);
-        for (range, sides @ [first, second]) in merge_races {
+        let mut open_races = Vec::new();
+        for (range, sides) in races {
             let lines = self.lines.find_lines(range);
             if !self.is_complete && lines.end + 1 >= self.lines.get_count() {
                 undecided_line = undecided_line.min(lines.start);
-            } else if !self.is_settled([*first, *second], None) && !self.is_corrected(sides, &lines)
+            } else if !has_common_descendant(self.graph, sides, self.resolutions)
+                && !self.is_corrected(sides, &lines)
             {
-                regions.push(Region::new(lines, sides.to_vec()));
+                if !self.is_settled(*sides, None) {
+                    regions.push(Region::new(lines.clone(), sides.to_vec()));
+                }
+                open_races.push((lines, sides));
+            }
+        }
+        // The latest sides of joined regions may lack the text of a race there, so its own sides stay.
+        let mut starts = Vec::from_iter(regions.iter().map(|region| region.lines.start));
+        starts.sort_unstable();
+        let is_joined = |lines: &Range<usize>| {
+            let first = starts.partition_point(|&start| start < lines.start);
+            starts.get(first + 1).is_some_and(|&next| next <= lines.end)
+        };
+        let mut regions = join_regions(self.graph, regions);
+        for (lines, sides) in open_races {
+            let first = regions.partition_point(|region| region.lines.end < lines.start);
+            let touching = regions[first..].iter_mut();
+            for region in touching.take_while(|region| region.lines.start <= lines.end) {
+                if is_joined(&region.lines) {
+                    region.sides.extend(sides);
+                }
             }
         }
         let convert_region = |region: Region| {
@@ -273,8 +288,7 @@ impl OverlapFinder<'_> {
                 widened,
             )
         };
-        join_regions(self.graph, regions)
-            .into_iter()
+        (regions.into_iter())
             .take_while(|region| region.lines.end < undecided_line)
             .map(convert_region)
             .collect()
@@ -291,7 +305,8 @@ impl OverlapFinder<'_> {
         for line in 0..gap_count {
             let spans = self.edits.list_edits(&(line..line));
             if spans.len() > 1 {
-                let sides = self.find_conflicting_tips(spans, line);
+                let tips = self.edits.list_gap_tips(self.graph, line);
+                let sides = self.find_conflicting_tips(spans, line, &tips);
                 regions.extend(sides.map(|sides| Region::new(line..line, sides)));
             }
         }
@@ -338,7 +353,8 @@ impl OverlapFinder<'_> {
             if spans.len() < 2 || gaps.contains(&lines.start) || gaps.contains(&lines.end) {
                 continue;
             }
-            if let Some(sides) = self.find_conflicting_tips(spans, line)
+            let tips = self.edits.get_line_tips(self.graph, line);
+            if let Some(sides) = self.find_conflicting_tips(spans, line, tips)
                 && list_mixed_lines(self.graph, self.edits, lines.clone(), &sides).count() > 0
             {
                 regions.push(Region::new(lines, sides));
@@ -364,8 +380,8 @@ impl OverlapFinder<'_> {
         })
     }
 
-    /// Returns whether a user has deleted text between two of `lines`, concurrently with `correction` and with
-    /// one of `sides`. For the writer of `correction`, those lines were then not one region.
+    /// Returns whether a user has deleted text within `lines`, concurrently with `correction` and with one of
+    /// `sides`. For the writer of `correction`, that text may have separated its edit from the conflict.
     fn has_unseen_deletion(
         &self,
         sides: &[DeltaId],
@@ -373,8 +389,8 @@ impl OverlapFinder<'_> {
         correction: DeltaId,
     ) -> bool {
         let clock = (self.graph.get_delta_clock(correction)).expect("the edit was ingested");
-        let mut spans = (lines.clone().skip(1)).flat_map(|line| self.edits.list_gap_edits(line));
-        spans.any(|span| {
+        let spans = self.edits.list_inner_edits(lines).iter();
+        spans.filter(|span| span.is_deletion()).any(|span| {
             let actor = span.first_id.actor;
             let unseen = DeltaId::new(actor, self.graph.get_included_count(clock, actor));
             let id = unseen.max(span.get_earliest_id());
@@ -427,11 +443,15 @@ impl OverlapFinder<'_> {
         })
     }
 
-    /// Returns the causally maximal edits of `spans` if they conflict. A merge's own edit hides no conflict
+    /// Returns `tips`, the causally maximal edits of `spans`, if they conflict. A merge's own edit hides no conflict
     /// between the edits that precede it. `spans` are at `line`, or at the gap before it.
-    fn find_conflicting_tips(&mut self, spans: &[EditSpan], line: usize) -> Option<Vec<DeltaId>> {
-        let tips = reduce_edits(self.graph, list_latest_ids(spans));
-        if self.has_conflicting_pair(spans, line, &tips) {
+    fn find_conflicting_tips(
+        &mut self,
+        spans: &[EditSpan],
+        line: usize,
+        tips: &[DeltaId],
+    ) -> Option<Vec<DeltaId>> {
+        if self.has_conflicting_pair(spans, line, tips) {
             return Some(tips.to_vec());
         }
         tips.iter().find(|&&tip| (self.is_merge_edit)(tip))?;
@@ -669,6 +689,29 @@ impl OverlapFinder<'_> {
         branch.is_some() && max_time_ms - min_time_ms <= MAX_LIVE_INTERVAL_MS
     }
 
+    /// Returns true only if the region `lines` of `record` is corrected, whatever its sides: the latest edits of each
+    /// line follow the record, or combine nothing. Most regions of a long history are, and this test is far cheaper.
+    fn is_superseded(&self, record: DeltaId, lines: &Range<usize>) -> bool {
+        if !self.is_complete && lines.end + 1 >= self.lines.get_count() {
+            return false;
+        }
+        let (graph, mut corrections) = (self.graph, Vec::new());
+        for line in lines.clone() {
+            let tips = self.edits.get_line_tips(graph, line);
+            if tips.len() > 1 && tips.iter().any(|&tip| graph.is_ancestor(tip, record)) {
+                return false;
+            }
+            corrections.extend(tips.iter().copied());
+        }
+        let latest = corrections
+            .into_iter()
+            .max_by_key(|&id| graph.get_depth(id));
+        latest.is_some_and(|id| {
+            self.has_correction(&[record], std::iter::once(id))
+                && !self.has_unseen_deletion(&[record], lines, id)
+        })
+    }
+
     /// Also returns the first line of the regions that depend on the rest of the file.
     fn find_recorded_regions(
         &mut self,
@@ -678,6 +721,9 @@ impl OverlapFinder<'_> {
         for (merge, range) in recorded_regions {
             let lines = self.lines.find_lines(range);
             if lines.start >= undecided_line {
+                continue;
+            }
+            if self.is_superseded(merge.id, &lines) {
                 continue;
             }
             let (effects, end_line) = find_nearest_effects(
@@ -703,11 +749,15 @@ impl OverlapFinder<'_> {
             }
             let sides = list_merge_edits(graph, effects, &merge.record.sides).to_vec();
             // What one merged version has done after all sides cannot have decided the merge's conflict, and
-            // neither can a user who lacks the text that the merge has added there.
+            // neither can a user who lacks the text that this merge has added there, or an earlier one has revived.
             let is_added = |span: &EditSpan| {
-                span.first_id.actor == merge.id.actor
-                    && merge.sides.joins_deltas(graph, &[span.first_id])
-                    && span.first_id < merge.id
+                let id = span.first_id;
+                (id.actor == merge.id.actor
+                    && merge.sides.joins_deltas(graph, &[id])
+                    && id < merge.id)
+                    || (span.is_revival()
+                        && graph.is_ancestor(id, merge.id)
+                        && !has_common_descendant(graph, &[id], &sides))
             };
             let has_added_text = (lines.clone()).any(|line| {
                 self.edits
@@ -724,9 +774,8 @@ impl OverlapFinder<'_> {
             if !self.is_corrected(seen_deltas, &lines) {
                 let records = Vec::from_iter(needs_record.then_some(merge.id));
                 regions.push(Region {
-                    lines,
-                    sides,
                     records,
+                    ..Region::new(lines, sides)
                 });
             } else if !self.has_adjacent_correction(record, &lines) {
                 self.unseen_regions.push((lines, merge.id));

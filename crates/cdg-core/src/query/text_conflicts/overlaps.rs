@@ -7,8 +7,9 @@ use cdg_text::{Ancestor, Weave};
 use rustc_hash::FxHashMap;
 
 use super::edit_map::EditMap;
+use super::lost_lines::list_lost_lines;
 use super::lost_text::{list_lost_copies, list_lost_revivals};
-use super::overlap_finder::{CheckedMerge, Keystrokes, Overlap, OverlapFinder};
+use super::overlap_finder::{CheckedMerge, Keystrokes, Overlap, OverlapFinder, Race};
 use super::side_texts::read_ancestor_texts;
 use crate::cache::ChunkPart;
 use crate::index::{FileRecord, is_check_record};
@@ -120,10 +121,7 @@ fn equals_side(
 impl FileReader<'_> {
     /// Lists where a merge has copied or deduplicated text that another writer concurrently deleted or copied,
     /// with those two deltas.
-    fn list_merge_races(
-        &mut self,
-        replaced_files: &RootIndex,
-    ) -> Result<Vec<(Range<u32>, [DeltaId; 2])>> {
+    fn list_merge_races(&mut self, replaced_files: &RootIndex) -> Result<Vec<Race>> {
         let (index, clock, file) = (self.index, self.clock, self.state.entry.file);
         let record = index.files.find_record(file).expect("the file has splices");
         if record.merge_writes.list_editing_records().is_empty() {
@@ -166,8 +164,9 @@ impl FileReader<'_> {
         missing_keystrokes: &mut Vec<DeltaId>,
         limit: usize,
     ) -> Result<FileOverlaps> {
-        let (graph, clock, length) = (&self.index.graph, self.clock, self.get_length()?);
-        let record = self.index.files.find_record(self.state.entry.file);
+        let (index, clock, length) = (self.index, self.clock, self.get_length()?);
+        let graph = &index.graph;
+        let record = index.files.find_record(self.state.entry.file);
         let merge_races = self.list_merge_races(replaced_files)?;
         let (weave, mut region_merges, mut anchors) = (self.get_weave(), Vec::new(), Vec::new());
         for merge in merges
@@ -175,16 +174,28 @@ impl FileReader<'_> {
             .filter(|merge| !has_common_descendant(graph, &[merge.id], resolutions))
         {
             for &(offset, length) in &merge.record.regions {
-                region_merges.push(merge);
-                anchors.push(AnchoredRange {
+                region_merges.push((merge, length == 0));
+                // The second anchor of an empty region is the character after it.
+                let lengths = std::iter::once(length).chain((length == 0).then_some(1));
+                anchors.extend(lengths.map(|length| AnchoredRange {
                     delta: merge.id,
                     offset,
                     length,
-                });
+                }));
             }
         }
-        let ranges = AnchoredRange::map_ranges(&anchors, weave, graph, clock)?;
-        let recorded_regions = Vec::from_iter(region_merges.into_iter().zip(ranges));
+        let mut ranges = AnchoredRange::map_ranges(&anchors, weave, graph, clock)?.into_iter();
+        let mut take_range = || ranges.next().expect("each anchor has a range");
+        // An empty region is about deleted text, which may be on either side of a later insertion there.
+        let recorded_regions =
+            Vec::from_iter(region_merges.into_iter().map(|(merge, is_empty)| {
+                let range = take_range();
+                match is_empty.then(&mut take_range) {
+                    Some(next) if next.start < range.start => (merge, range.start..length),
+                    Some(next) => (merge, range.start..next.start),
+                    None => (merge, range),
+                }
+            }));
         let mut end = INITIAL_PREFIX_LENGTH
             .saturating_mul(limit.try_into().unwrap_or(u32::MAX))
             .max(1);
@@ -196,6 +207,8 @@ impl FileReader<'_> {
             let lines = &Lines::new(&text);
             let mut edits = EditMap::build(weave, graph, (clock, &Ancestor::default()), lines)?;
             edits.locate_deleted_breaks(weave)?;
+            let mut races = list_lost_lines(index, weave, &edits, lines)?;
+            races.extend(merge_races.iter().cloned());
             let mut finder = OverlapFinder {
                 graph,
                 lines,
@@ -213,7 +226,7 @@ impl FileReader<'_> {
                 missing_keystrokes,
             };
             let mut overlaps = Vec::new();
-            for (overlap, widened) in finder.find_overlaps(&recorded_regions, &merge_races) {
+            for (overlap, widened) in finder.find_overlaps(&recorded_regions, &races) {
                 // Restoring a line that one side has deleted is an edit beside the region.
                 let is_restored = widened.map(|widened| {
                     equals_side(
