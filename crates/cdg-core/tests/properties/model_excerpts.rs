@@ -47,12 +47,17 @@ struct Region<'a> {
 }
 
 impl Region<'_> {
-    /// Returns whether `edit` precedes `side`, or both merged versions.
-    fn is_in_version(&self, edit: DeltaId, side: DeltaId) -> bool {
+    fn is_in_merged_versions(&self, edit: DeltaId) -> bool {
         let precedes = |tip: &DeltaId| self.version.model.is_ancestor(edit, *tip);
-        precedes(&side)
-            || (self.merged_versions)
-                .is_some_and(|versions| versions.iter().all(|tips| tips.iter().any(precedes)))
+        (self.merged_versions)
+            .is_some_and(|versions| versions.iter().all(|tips| tips.iter().any(precedes)))
+    }
+
+    /// Returns whether `edit` precedes `side`, or both merged versions, unless `side` is a further one that does.
+    fn is_in_version(&self, edit: DeltaId, side: DeltaId) -> bool {
+        self.version.model.is_ancestor(edit, side)
+            || (self.is_in_merged_versions(edit)
+                && !(self.sides.len() > 2 && self.is_in_merged_versions(side)))
     }
 
     fn is_in_side_version(&self, edit: DeltaId) -> bool {

@@ -93,9 +93,14 @@ impl Version<'_> {
                 (copies[1].deleters.iter()).all(|&second| self.are_concurrent(first, second))
             });
             let [first, second] = [0, 1].map(|side| {
+                let other = copies[1 - side];
                 let deletions = copies[side].deleters.iter().copied().filter(|&id| {
-                    (copies[1 - side].origin).is_none_or(|other| self.model.is_ancestor(other, id))
-                        && !self.is_git_write(id)
+                    match self.is_git_write(id) {
+                        true => (other.deleters.iter()).all(|&id| self.is_merge_splice(file, id)),
+                        false => {
+                            (other.origin).is_none_or(|other| self.model.is_ancestor(other, id))
+                        }
+                    }
                 });
                 deletions.min()
             });

@@ -205,6 +205,23 @@ impl<S: Source> Document<S> {
             let copies = index.spans.iter().flat_map(|span| other.list_copies(span));
             doubts.lines.copied[side] =
                 get_texts(list_matching_lines(&lines, copies, true)).collect();
+            // Merges add only old text, so an equal line that one has added to each side is one line.
+            let [own_lines, other_lines] = [side, 1 - side].map(|side| {
+                let ((text, index), graph) = (&indexes[side], &self.index.graph);
+                let lines = Lines::new(text);
+                let spans = index.spans.iter().filter_map(|span| {
+                    let id = span
+                        .merge_edit
+                        .filter(|&id| !graph.includes(clocks[1 - side], id))?;
+                    Some((span.get_range(), id))
+                });
+                let matches = list_matching_lines(&lines, spans, true).into_iter();
+                FxHashSet::from_iter(matches.map(|line| lines.get_line(line)))
+            });
+            let copied = &mut doubts.lines.copied[side];
+            let known_lines = FxHashSet::from_iter(copied.iter().map(String::as_str));
+            let new_lines = &(&own_lines & &other_lines) - &known_lines;
+            copied.extend(Vec::from_iter(new_lines.into_iter().map(String::from)));
             let shared_text = index.list_shared_text(other);
             doubts.lines.shared[side] = get_texts(list_matching_lines(
                 &lines,

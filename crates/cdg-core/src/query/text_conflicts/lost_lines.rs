@@ -64,11 +64,12 @@ fn list_deletion_runs<'a>(graph: &Graph, edits: &'a EditMap) -> Vec<Vec<&'a Edit
 }
 
 /// Returns the deletions of the two `copies` if all of one are concurrent with all of the other, and one of each
-/// has seen the other copy.
+/// has seen the other copy. Git's deletion is no decision, so it counts only against merges that have relied on its copy.
 fn find_crossing(
     index: &Index,
     (edits, lines): (&EditMap, &Lines<'_>),
     copies: [DeletedLine<'_>; 2],
+    is_merge_edit: &dyn Fn(DeltaId) -> bool,
 ) -> Option<[DeltaId; 2]> {
     let graph = &index.graph;
     let insertions = copies.map(|copy| copy.span.get_deleted_insertion(copy.index));
@@ -80,10 +81,13 @@ fn find_crossing(
     }
     let deletions = copies.map(|copy| copy.list_deletions(edits));
     let [first, second] = [0, 1].map(|side| {
-        let ids = deletions[side].iter().copied();
-        let has_other_copy =
-            |id| insertions[1 - side].is_none_or(|other| graph.is_ancestor(other, id));
-        (ids.filter(|&id| has_other_copy(id) && !index.is_git_write(id))).min()
+        let is_crossed = |&id: &DeltaId| match index.is_git_write(id) {
+            true => deletions[1 - side]
+                .iter()
+                .all(|&other| is_merge_edit(other)),
+            false => insertions[1 - side].is_none_or(|other| graph.is_ancestor(other, id)),
+        };
+        deletions[side].iter().copied().filter(is_crossed).min()
     });
     Some([first?, second?]).filter(|_| {
         (deletions[0].iter())
@@ -97,6 +101,7 @@ pub(super) fn list_lost_lines(
     weave: &Weave,
     edits: &EditMap,
     lines: &Lines<'_>,
+    is_merge_edit: &dyn Fn(DeltaId) -> bool,
 ) -> Result<Vec<Race>> {
     let runs = list_deletion_runs(&index.graph, edits);
     let content = weave.read_content(runs.iter().flatten().map(|span| span.get_content_range()))?;
@@ -131,9 +136,9 @@ pub(super) fn list_lost_lines(
             let start = line.saturating_sub(MAX_LINE_DISTANCE);
             let earlier = copies[..count].iter().rev().take(MAX_COMPARED_COPY_COUNT);
             let mut earlier = earlier.take_while(|first| first.span.slot / 2 >= start);
-            if let Some(pair) =
-                earlier.find_map(|&first| find_crossing(index, (edits, lines), [first, second]))
-                && (start..=line).all(|other| lines.get_line(other).trim_end() != text)
+            if let Some(pair) = earlier.find_map(|&first| {
+                find_crossing(index, (edits, lines), [first, second], is_merge_edit)
+            }) && (start..=line).all(|other| lines.get_line(other).trim_end() != text)
             {
                 races.push((lines.get_range(&(line..line + second.span.slot % 2)), pair));
             }

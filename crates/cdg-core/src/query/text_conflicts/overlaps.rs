@@ -207,7 +207,9 @@ impl FileReader<'_> {
             let lines = &Lines::new(&text);
             let mut edits = EditMap::build(weave, graph, (clock, &Ancestor::default()), lines)?;
             edits.locate_deleted_breaks(weave)?;
-            let mut races = list_lost_lines(index, weave, &edits, lines)?;
+            let is_merge_edit =
+                &|id| record.is_some_and(|record| record.is_merge_write(graph, clock, id));
+            let mut races = list_lost_lines(index, weave, &edits, lines, is_merge_edit)?;
             races.extend(merge_races.iter().cloned());
             let mut finder = OverlapFinder {
                 graph,
@@ -217,9 +219,7 @@ impl FileReader<'_> {
                 resolutions,
                 merges,
                 merges_by_actor,
-                is_merge_edit: &|id| {
-                    record.is_some_and(|record| record.is_merge_write(graph, clock, id))
-                },
+                is_merge_edit,
                 unseen_regions: Vec::new(),
                 shared_counts: FxHashMap::default(),
                 keystrokes,
