@@ -4,7 +4,7 @@
 //! - A path or a mode is that of a user's latest write to the file, or to one that merges have replaced by it.
 //! - A value that only a conflict supplies is still in conflict. So is one on which the sides disagree after a
 //!   conflict of their common ancestors, unless a user has written it since.
-//! - A file that a user has removed stays only instead of one that its side has got since.
+//! - A file that a user has removed stays only instead of one that its side has got since, or from git.
 //! - Of two files that concurrent merges have kept instead of one, both stay only with a conflict.
 //! - A file is removed only if no user has created it again after all its removals.
 
@@ -95,7 +95,8 @@ impl<S: Source> RelatedFiles<'_, S> {
             || (writes.iter()).any(|(id, written, _)| *written == value && latest_ids.contains(id))
     }
 
-    /// Returns whether a user of one side has removed `file`, and that side shows none of the files that it has got since.
+    /// Returns whether a user of one side has removed `file`, and that side shows none of the files that it has got since,
+    /// or that git has restored.
     fn overrules_removal(&self, file: FileId) -> bool {
         let index = &self.document.index;
         let Some(record) = index.files.find_record(file) else {
@@ -106,7 +107,8 @@ impl<S: Source> RelatedFiles<'_, S> {
             let removals = index.list_user_removals(record, clocks);
             let is_new = |other: &FileRecord| {
                 matches!(other.id, FileId::Created(creation) if index.is_file_shown(other.id, clocks[0])
-                    && removals.iter().any(|&(id, _)| !index.graph.is_ancestor(creation, id)))
+                    && (index.is_git_write(creation)
+                        || removals.iter().any(|&(id, _)| !index.graph.is_ancestor(creation, id))))
             };
             !removals.is_empty() && !self.records.iter().any(|other| is_new(other))
         })
