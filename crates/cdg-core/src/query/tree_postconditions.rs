@@ -4,6 +4,7 @@
 //! - A path or a mode is that of a user's latest write to the file, or to one that merges have replaced by it.
 //! - A value that only a conflict supplies is still in conflict. So is one on which the sides disagree after a
 //!   conflict of their common ancestors, unless a user has written it since.
+//! - A merge ends no `rename` conflict that a side has shown.
 //! - A file that a user has removed stays only instead of one that its side has got since, or from git.
 //! - Of two files that concurrent merges have kept instead of one, both stay only with a conflict.
 //! - A file is removed only if no user has created it again after all its removals.
@@ -122,6 +123,13 @@ impl<S: Source> RelatedFiles<'_, S> {
             && (self.records.iter()).all(|record| !removed_files.contains(&record.id))
     }
 
+    /// Returns whether the union lists a `rename` conflict of `state`, which a side lists too.
+    fn has_open_rename(&self, state: &FileState) -> bool {
+        let has_conflict =
+            |clock| (self.document).has_file_conflict(ConflictKind::Rename, state, clock);
+        has_conflict(self.clock) && self.sides.get_clocks(0).into_iter().any(has_conflict)
+    }
+
     /// Returns whether a user has created one of the files after each removal that no merge has written.
     fn is_recreated(&self) -> bool {
         let index = &self.document.index;
@@ -202,6 +210,7 @@ impl<S: Source> Document<S> {
                 Some(FileState { entry, .. }) => {
                     (related.is_value_proved(&entry.path, |record| &record.path)
                         && related.is_value_proved(&entry.mode, |record| &record.mode)
+                        && !related.has_open_rename(&union_state)
                         && !related.overrules_removal(file)
                         && !related.has_competitor(&removed_files))
                         || self.has_remaining_conflict(&union_state, planned, clock)

@@ -55,13 +55,15 @@ fn list_deleted_lines(
 }
 
 impl Version<'_> {
+    fn find_original(&self, id: DeltaId) -> DeltaId {
+        let attribution = self.model.deltas[&id].header.attribution.as_ref();
+        let origin = attribution.and_then(|attribution| attribution.origin.as_ref());
+        (origin.filter(|origin| origin.thread.is_none()))
+            .map_or(id, |origin| origin.character.delta)
+    }
+
     fn are_twin_insertions(&self, [first, second]: [DeltaId; 2]) -> bool {
-        let [first_root, second_root] = [first, second].map(|id| {
-            let attribution = self.model.deltas[&id].header.attribution.as_ref();
-            let origin = attribution.and_then(|attribution| attribution.origin.as_ref());
-            (origin.filter(|origin| origin.thread.is_none()))
-                .map_or(id, |origin| origin.character.delta)
-        });
+        let [first_root, second_root] = [first, second].map(|id| self.find_original(id));
         (first != second && first_root == second_root)
             || self.are_concurrent(first, second)
             || self.are_concurrent(first_root, second_root)
@@ -97,9 +99,9 @@ impl Version<'_> {
                 let deletions = copies[side].deleters.iter().copied().filter(|&id| {
                     match self.is_git_write(id) {
                         true => (other.deleters.iter()).all(|&id| self.is_merge_splice(file, id)),
-                        false => {
-                            (other.origin).is_none_or(|other| self.model.is_ancestor(other, id))
-                        }
+                        false => (other.origin).is_none_or(|other| {
+                            self.model.is_ancestor(self.find_original(other), id)
+                        }),
                     }
                 });
                 deletions.min()

@@ -334,9 +334,13 @@ impl<S: Source> WritePlanner<'_, S> {
             index.is_user_removal(id)
                 || (id.actor < MIN_USER_ACTOR && index.find_replacement(id, self.clock).is_none())
         });
+        // Without a base, the union's text stays below, and nothing checks what the other side has done to it.
         if merge.base.is_some()
             || is_undecided
             || index.has_related_removal(file, [self.clock, other_clock])
+            || (has_user_removal
+                && self.get_union_state(file).entry.blob.is_none()
+                && self.read_union_text(file)? != merge.get_text(side))
         {
             writes.add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
         }

@@ -50,14 +50,17 @@ pub(super) fn list_line_deletions(excerpts: &[Excerpt], ancestor_index: usize) -
 }
 
 impl Index {
+    /// Returns the delta of this thread that first wrote the text of `insertion`.
+    pub(super) fn find_original(&self, insertion: DeltaId) -> DeltaId {
+        let origin = (self.get_attribution(insertion)).and_then(|found| found.origin.as_ref());
+        (origin.filter(|origin| origin.thread.is_none()))
+            .map_or(insertion, |origin| origin.character.delta)
+    }
+
     /// Returns whether two insertions of one text are concurrent, or copies of one original. A copy stands for its
     /// original too.
     pub(super) fn are_twins(&self, pair: [DeltaId; 2]) -> bool {
-        let find_original = |id| {
-            let origin = self.get_attribution(id)?.origin.as_ref()?;
-            origin.thread.is_none().then_some(origin.character.delta)
-        };
-        let roots = pair.map(|id| find_original(id).unwrap_or(id));
+        let roots = pair.map(|id| self.find_original(id));
         (pair[0] != pair[1] && roots[0] == roots[1])
             || are_concurrent(&self.graph, pair)
             || (roots != pair && are_concurrent(&self.graph, roots))

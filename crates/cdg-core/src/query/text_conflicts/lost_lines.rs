@@ -64,7 +64,7 @@ fn list_deletion_runs<'a>(graph: &Graph, edits: &'a EditMap) -> Vec<Vec<&'a Edit
 }
 
 /// Returns the deletions of the two `copies` if all of one are concurrent with all of the other, and one of each
-/// has seen the other copy. Git's deletion is no decision, so it counts only against merges that have relied on its copy.
+/// has seen the other copy or its original. Git's deletion is no decision, so it counts only against merges that have relied on its copy.
 fn find_crossing(
     index: &Index,
     (edits, lines): (&EditMap, &Lines<'_>),
@@ -85,7 +85,8 @@ fn find_crossing(
             true => deletions[1 - side]
                 .iter()
                 .all(|&other| is_merge_edit(other)),
-            false => insertions[1 - side].is_none_or(|other| graph.is_ancestor(other, id)),
+            false => insertions[1 - side]
+                .is_none_or(|other| graph.is_ancestor(index.find_original(other), id)),
         };
         deletions[side].iter().copied().filter(is_crossed).min()
     });
