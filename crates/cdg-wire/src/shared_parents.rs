@@ -45,7 +45,7 @@ mod tests {
     use cdg_graph::{ActorId, DeltaId};
 
     use super::*;
-    use crate::{ClientDecoder, Cursor, ServerEncoder, ServerFrame, Version};
+    use crate::{ClientDecoder, Cursor, ServerEncoder, ServerFrame, Version, is_live_size};
 
     fn create_frame(actor: u64, parent_count: u64) -> ServerFrame {
         let id = DeltaId::new(ActorId(1000 + actor), 0);
@@ -66,10 +66,12 @@ mod tests {
             },
         };
         let body = RunBody::from_text("text");
+        let runs = vec![Run { header, body }];
+        assert!(is_live_size(&runs), "the host would send a chunk");
         ServerFrame::Runs {
             end: Cursor::default(),
             uploader: "user".into(),
-            runs: vec![Run { header, body }].into(),
+            runs: runs.into(),
         }
     }
 

@@ -15,7 +15,8 @@ use crate::{BlobKind, MAX_PIECE_BYTES, RunSummary, read_shared_bytes};
 
 // Within these limits, the stream encoding is smaller than a chunk.
 const MAX_LIVE_RUN_COUNT: usize = 16;
-const MAX_LIVE_PARENT_COUNT: usize = 64;
+/// Of all runs together. The first write after a storm has one for each backlog.
+const MAX_LIVE_PARENT_COUNT: usize = 1024;
 const MAX_LIVE_BODY_BYTES: usize = 512;
 /// The decoder validates a chunk up to this decoded size. A larger one waits for authorization.
 const MAX_SMALL_DECODED_BYTES: usize = 16 << 10;
@@ -126,17 +127,18 @@ pub fn list_blobs(summary: &RunSummary) -> Vec<(BlobKind, BlobId)> {
 
 pub fn is_live_size(runs: &[Run]) -> bool {
     let has_small_header = |run: &Run| {
-        run.header.parents.len() <= MAX_LIVE_PARENT_COUNT
-            && !matches!(
-                run.header.operation,
-                Operation::Import { .. }
-                    | Operation::Redact { .. }
-                    | Operation::Git(_)
-                    | Operation::MarkConflict { .. }
-            )
+        !matches!(
+            run.header.operation,
+            Operation::Import { .. }
+                | Operation::Redact { .. }
+                | Operation::Git(_)
+                | Operation::MarkConflict { .. }
+        )
     };
     let body_bytes = || runs.iter().map(|run| run.body.get_byte_count());
+    let parent_counts = runs.iter().map(|run| run.header.parents.len());
     runs.len() <= MAX_LIVE_RUN_COUNT
         && runs.iter().all(has_small_header)
+        && parent_counts.sum::<usize>() <= MAX_LIVE_PARENT_COUNT
         && body_bytes().sum::<usize>() <= MAX_LIVE_BODY_BYTES
 }
