@@ -67,6 +67,17 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Clients of {{ $labels.instance }} reported different states for one version."
+      - alert: CdgMissingObjects
+        expr: cdg_archive_missing_objects > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The bucket of {{ $labels.instance }} lacks archived objects."
+      - alert: CdgObjectStorageErrors
+        expr: increase(cdg_archive_errors_total[10m]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Requests of {{ $labels.instance }} to object storage are failing."
       - alert: CdgWrongHeadView
         expr: increase(cdg_head_view_mismatches_total[1h]) > 0
         labels: { severity: critical }

@@ -28,7 +28,7 @@ pub(super) const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// A summary is kept if the chunk has this many runs for each of its ranges and dependencies.
 const MIN_RUNS_PER_SUMMARY_ITEM: usize = 8;
 
-/// Names the pieces of one large chunk within its thread.
+/// Names the pieces of one large chunk within its thread, or the position of an archived chunk in its object.
 pub(super) type ItemNumber = u64;
 
 #[derive(Clone, Debug)]

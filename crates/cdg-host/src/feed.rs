@@ -36,7 +36,7 @@ const MAX_EPOCH_MARK_COUNT: usize = 8192;
 const THREAD_TAG: u8 = b'T';
 const PREFIX_TAG: u8 = b'P';
 /// The first bytes of the keys that continue with a thread's name.
-const THREAD_KEY_TAGS: [u8; 5] = *b"dentw";
+const THREAD_KEY_TAGS: [u8; 6] = *b"dentwx";
 const BLOB_KEY_TAGS: [u8; 4] = *b"ABCb";
 /// After the project of a blob's key: the separator, the kind and the start of the hash.
 const BLOB_PREFIX_BYTES: usize = 5;

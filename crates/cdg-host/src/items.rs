@@ -66,6 +66,10 @@ impl ItemState {
 
 pub(super) fn write_item_erasure(batch: &mut WriteBatch, thread: &ThreadName, number: ItemNumber) {
     batch.purge = true;
+    write_item_deletion(batch, thread, number);
+}
+
+pub(super) fn write_item_deletion(batch: &mut WriteBatch, thread: &ThreadName, number: ItemNumber) {
     batch.delete_range(
         build_piece_key(thread, number, 0),
         build_piece_key(thread, number, u32::MAX),

@@ -11,6 +11,8 @@
 //! 't' thread 0 'p' item end_byte    piece of a large chunk
 //! "ua" hour hash                    see the module `audit`
 //! 'w' thread 0 kind number          empty: that key of the thread has background work
+//! 'x' thread 0 number               pointer to an object: see the module `archive`
+//! 'y' term id                       mark of an object without a pointer
 //! 'A', 'B', 'C', 'b'                blobs: see the module `blobs`
 //! 'z'                               erasure version
 //! ```
@@ -27,6 +29,10 @@ use crate::store::{WriteBatch, WriteOperation};
 pub const ERASURE_VERSION_KEY: &[u8] = b"z";
 /// The bounds of the keys that name threads with background work.
 pub const WORK_BOUNDS: (&[u8], &[u8]) = (b"w", b"x");
+pub const POINTER_BOUNDS: (&[u8], &[u8]) = (b"x", b"y");
+pub const GARBAGE_BOUNDS: (&[u8], &[u8]) = (b"y", b"z");
+/// Each is followed by a thread's name and a zero byte.
+const THREAD_PREFIXES: [&[u8]; 3] = [b"t", WORK_BOUNDS.0, POINTER_BOUNDS.0];
 /// A stored chunk ends with its checksum.
 const HASHED_SUFFIX_BYTES: usize = 16;
 
@@ -51,6 +57,8 @@ pub enum ThreadKey {
     ScanCheckpoint = b'j',
     /// A log entry, by its end offset.
     Entry = b'l',
+    /// The order of the actors in an archived entry, by its end offset.
+    ActorOrder = b'o',
     /// The prefix of the pieces of an item.
     Pieces = b'p',
     /// The ranges of an entry that lacks its transcript, by its start offset.
@@ -101,9 +109,16 @@ pub fn build_thread_key(thread: &ThreadName, kind: u8, suffix: &[u8]) -> Vec<u8>
     [b"t", thread.as_str().as_bytes(), &[0, kind], suffix].concat()
 }
 
-/// Returns the thread that a key of a thread, or a work key, belongs to.
+pub fn build_pointer_key(thread: &ThreadName, number: u32) -> Vec<u8> {
+    let name = thread.as_str().as_bytes();
+    [POINTER_BOUNDS.0, name, &[0], &number.to_be_bytes()].concat()
+}
+
+/// Returns the thread that a key of a thread, a work key or a pointer belongs to.
 pub fn parse_thread_name(key: &[u8]) -> Option<ThreadName> {
-    let name = key.strip_prefix(b"t").or(key.strip_prefix(WORK_BOUNDS.0))?;
+    let name = THREAD_PREFIXES
+        .iter()
+        .find_map(|prefix| key.strip_prefix(*prefix))?;
     str::from_utf8(name.split(|&byte| byte == 0).next()?)
         .ok()?
         .parse()
@@ -112,7 +127,7 @@ pub fn parse_thread_name(key: &[u8]) -> Option<ThreadName> {
 
 /// Adds to `batch` the erasure of all of a thread's keys except its catalog record.
 pub fn write_thread_erasure(batch: &mut WriteBatch, thread: &ThreadName) {
-    for prefix in [b"t", WORK_BOUNDS.0] {
+    for prefix in THREAD_PREFIXES {
         let [start, end] =
             [0, 1].map(|byte| [prefix, thread.as_str().as_bytes(), &[byte]].concat());
         batch.delete_range(start, end);

@@ -18,6 +18,7 @@
 //! and decode no chunk. Jobs do, with the functions of the other top-level modules.
 
 mod admission;
+pub mod archive;
 pub mod audit;
 mod backfill;
 mod blobs;

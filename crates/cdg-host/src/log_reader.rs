@@ -11,6 +11,9 @@ use cdg_delta::{Chunk, DecodeError, Run, TextRange};
 use cdg_wire::slicing::{RunCollector, decode_available_runs};
 use cdg_wire::{Cursor, DeltaRange, ShardId, ThreadName};
 
+use super::archive::actor_order::decode_order;
+use super::archive::pointer::{find_object_number, parse_item_number};
+use super::archive::reads::read_object_range;
 use super::entry::{Content, Entry, ItemNumber};
 use super::keys::{ThreadKey, build_piece_key};
 use super::redaction_records::Redactions;
@@ -107,13 +110,17 @@ impl<'a> LogReader<'a> {
         })
     }
 
-    /// Reads the bytes `range` of a chunk that is stored in pieces, unless some are absent.
+    /// Reads the bytes `range` of a chunk that is stored in pieces or in an object, unless some are absent.
     pub fn read_pieces(
         &mut self,
         number: ItemNumber,
         range: Range<usize>,
     ) -> Result<Option<Bytes>, ReadError> {
         check_limit("chunk size in bytes", range.end, MAX_CHUNK_BYTES)?;
+        if let Some((object_number, offset)) = parse_item_number(number) {
+            let range = offset + range.start..offset + range.end;
+            return read_object_range(self.reader, self.shard, &self.name, object_number, range);
+        }
         let start = build_piece_key(&self.name, number, range.start as u32 + 1);
         let end = build_piece_key(&self.name, number, u32::MAX);
         let mut output = Vec::with_capacity(range.len());
@@ -242,18 +249,29 @@ impl<'a> LogReader<'a> {
         if entry.end.offset == cursor.offset {
             return Ok(entry.end == cursor);
         }
-        let files_part = Entry {
-            chunk: entry.chunk.to_files_part(),
-            ..entry
-        };
-        let mut prefix = files_part.start;
-        for header in self.read_stored_chunk(&files_part)?.decode_structure()? {
-            let mut range = DeltaRange::from(&header);
+        let mut prefix = entry.start;
+        for mut range in self.read_delta_order(entry)? {
             range.end =
                 range.start + range.get_delta_count().min(cursor.offset - prefix.offset) as u32;
             prefix = prefix.add_ranges([range]);
         }
         Ok(prefix == cursor)
+    }
+
+    /// Returns the deltas of `entry` in log order.
+    fn read_delta_order(&mut self, mut entry: Entry) -> Result<Vec<DeltaRange>, ReadError> {
+        if let [range] = entry.ranges[..] {
+            return Ok(vec![range]);
+        }
+        let order_key = ThreadKey::ActorOrder.build(&self.name, entry.end.offset);
+        if find_object_number(&entry).is_some()
+            && let Some(record) = self.reader.get(self.shard, &order_key)?
+        {
+            return Ok(decode_order(&entry.ranges, &record)?);
+        }
+        entry.chunk = entry.chunk.to_files_part();
+        let headers = self.read_stored_chunk(&entry)?.decode_structure()?;
+        Ok(headers.iter().map(DeltaRange::from).collect())
     }
 }
 

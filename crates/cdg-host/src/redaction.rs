@@ -9,6 +9,8 @@ use cdg_delta::limits::TARGET_CHUNK_BYTES;
 use cdg_graph::{ActorId, DeltaId};
 use cdg_wire::{DeltaRange, ShardId};
 
+use super::archive::pointer::find_object_number;
+use super::archive::recall::Recalls;
 use super::entry::{ENTRY_OVERHEAD_BYTES, Entry};
 use super::index::LogIndex;
 use super::keys::{WORK_BOUNDS, parse_thread_name};
@@ -52,30 +54,36 @@ pub(crate) fn rewrite_entries(
     max_bytes: usize,
 ) -> Result<Vec<DeltaRange>, ReadError> {
     let (mut entries, mut byte_count) = (Vec::new(), 0);
+    let recalls = &mut Recalls::read(log)?;
     log.find_entries(locator, |log, entry| {
-        byte_count += rewrite_entry(log, writer, entry.clone())? + ENTRY_OVERHEAD_BYTES;
+        byte_count += rewrite_entry(log, writer, recalls, entry.clone())? + ENTRY_OVERHEAD_BYTES;
         entries.push(entry);
         Ok(byte_count < max_bytes)
     })?;
     for entry in find_enclosing_entries(log, &entries)? {
-        rewrite_entry(log, writer, entry)?;
+        rewrite_entry(log, writer, recalls, entry)?;
     }
     let mut ranges = Vec::from_iter(entries.into_iter().flat_map(|entry| entry.ranges));
     ranges.sort_unstable();
     Ok(ranges)
 }
 
-/// Returns the decoded size of `entry`.
+/// Returns the decoded size of `entry`, plus the size of the objects that it has recalled.
 fn rewrite_entry(
     log: &mut LogReader<'_>,
     writer: &mut LogWriter,
+    recalls: &mut Recalls,
     entry: Entry,
 ) -> Result<usize, ReadError> {
+    let recalled_bytes = recalls.recall_objects(log, writer, &entry)?;
+    if find_object_number(&entry).is_some() {
+        return Ok(recalled_bytes);
+    }
     let chunk = log.read_stored_chunk(&entry)?;
     if let Some(redacted) = chunk.redact(&log.redactions.list_pending_ranges(&entry.ranges))? {
         writer.replace_chunk(log, entry, &redacted, WriteBatch::default())?;
     }
-    Ok(chunk.get_decoded_bytes())
+    Ok(recalled_bytes + chunk.get_decoded_bytes())
 }
 
 /// Finds the later entries that repeat deltas of `entries`, which are in log order. A restored

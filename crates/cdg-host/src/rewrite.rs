@@ -20,6 +20,8 @@ pub(super) struct LogWriter {
     piece_bytes: usize,
     next_number: ItemNumber,
     pub batches: VecDeque<WriteBatch>,
+    /// Whether the writes move chunks to or from an object, which outdates the cached entries.
+    pub has_moved_chunks: bool,
 }
 
 impl LogWriter {
@@ -30,6 +32,7 @@ impl LogWriter {
             piece_bytes,
             next_number: first_number,
             batches: VecDeque::new(),
+            has_moved_chunks: false,
         }
     }
 

@@ -6,12 +6,14 @@
 //! ```
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
 use cdg_wire::{Refusal, ShardId};
+
+use crate::archive::ObjectPointer;
 
 const FORMAT_VERSION: u8 = 1;
 /// A failed read is repaired from peers, which takes longer than an election.
@@ -151,6 +153,16 @@ pub trait ShardReader {
         end: &[u8],
         visit: &mut dyn FnMut(&[u8], Bytes) -> bool,
     ) -> Result<(), ReadError>;
+
+    /// Reads the bytes `range` of an object's plaintext. It may block for seconds.
+    fn read_object(
+        &mut self,
+        _shard: ShardId,
+        _pointer: &ObjectPointer,
+        _range: Range<usize>,
+    ) -> Result<Bytes, ReadError> {
+        Err(ReadError("the chunk is in object storage".into()))
+    }
 }
 
 /// Shards in memory: the reference behaviour of a [`ShardReader`].

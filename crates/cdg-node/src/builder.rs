@@ -46,7 +46,7 @@ impl NodeBuilder {
             // The epochs of a change feed are log indexes, which begin again.
             let mut batch = batch.clone();
             (batch.operations).retain(|operation| !is_feed_key(operation.get_fields().1));
-            self.store.apply_batch(shard, &batch);
+            self.store.apply_batch(shard, &batch, false);
         }
         if self.store.storage.is_checkpoint_required() {
             self.write_checkpoint(Bytes::new())?;

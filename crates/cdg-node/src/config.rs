@@ -5,6 +5,8 @@ use std::sync::Arc;
 use cdg_host::HostConfig;
 use cdg_storage::{DiskFile, StorageConfig};
 
+use crate::ObjectReader;
+
 const DEFAULT_LINK_WINDOW_BYTES: u64 = 64 << 20;
 
 #[derive(Clone)]
@@ -17,6 +19,8 @@ pub struct NodeConfig {
     /// A file of this node alone, which no copy of its disk contains and a reboot removes. Without it,
     /// every start waits for the reports of the other nodes.
     pub restart_marker: Option<Arc<dyn DiskFile>>,
+    /// Without it, archived chunks are unavailable.
+    pub objects: Option<Arc<dyn ObjectReader>>,
 }
 
 impl NodeConfig {
@@ -27,6 +31,7 @@ impl NodeConfig {
                 ..HostConfig::default()
             },
             storage: StorageConfig::default(),
+            objects: None,
             restart_marker: None,
             max_link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             replication,
@@ -38,6 +43,7 @@ impl NodeConfig {
         Self {
             host: HostConfig::new_tiny(replication.shard_count),
             storage: StorageConfig::new_tiny(),
+            objects: None,
             restart_marker: None,
             max_link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             replication,

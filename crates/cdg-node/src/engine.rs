@@ -32,7 +32,7 @@ use crate::shard_store::ShardStore;
 use crate::transfer::{Transfers, extract_erasures};
 use crate::{
     Job, JobResult, LatencyHistogram, NodeConfig, NodeError, NodeOutput, ShardRequest,
-    ShardResponse,
+    ShardResponse, SnapshotReader,
 };
 
 /// The longest time that a driver should wait for input between two calls of [`Node::advance`].
@@ -131,6 +131,7 @@ impl Engine {
         )?;
         let shards = 0..config.replication.shard_count;
         let mut store = ShardStore::new(storage);
+        store.objects = config.objects.clone();
         // A reopened engine must not repeat a version.
         store.erasure_version = nonce / 2;
         let mut host = Host::new(config.host.clone());
@@ -291,10 +292,15 @@ impl Engine {
         }
         self.host.set_overload(self.get_overload_reason());
         self.report_disk_space();
-        while let Some(batch) = self.host_workers.poll_batch(&mut self.host, |shard| {
-            (self.replication.is_readable(shard))
-                .then(|| self.store.storage.get_store().create_snapshot(shard))
-        }) {
+        while let Some(batch) = self
+            .host_workers
+            .poll_batch(&mut self.host, |shard, error| SnapshotReader {
+                snapshot: (self.replication.is_readable(shard))
+                    .then(|| self.store.storage.get_store().create_snapshot(shard)),
+                error,
+                objects: self.store.objects.clone(),
+            })
+        {
             self.outputs.push_back(NodeOutput::RunJob(Job::Host(batch)));
         }
         while let Some(job) = self.store.storage.poll_job() {
@@ -455,7 +461,7 @@ impl Engine {
                     self.store
                         .erase_range(shard, &keys.start, keys.end.as_deref());
                 }
-                self.store.apply_payload(shard, &payload)?;
+                self.store.apply_payload(shard, &payload, false)?;
                 self.store.erasure_version += 1;
             }
             Output::ClearShard { shard } => {
@@ -509,7 +515,7 @@ impl Engine {
         index: u64,
         payload: &Bytes,
     ) -> Result<(), NodeError> {
-        let batch = self.store.apply_payload(shard, payload)?;
+        let batch = self.store.apply_payload(shard, payload, true)?;
         let proposals = &mut self.pending[shard as usize].proposals;
         let mut host_proposal = None;
         if let Some(applied) = proposals.pop_front() {

@@ -1,36 +1,68 @@
 //! Runs the host's jobs on snapshots of their shards.
 
+use std::vec;
+
 use cdg_host::{Host, HostJob, HostJobResult, WORKER_COUNT};
 use cdg_replication::ShardId;
-use cdg_storage::{ShardSnapshot, StorageError};
+use cdg_storage::StorageError;
 
 use crate::SnapshotReader;
+use crate::snapshot_reader::ReadErrorSlot;
 
 /// The jobs that one worker runs next.
 pub struct HostBatch {
     pub(crate) worker: u8,
-    /// A shard that has become unreadable has no snapshot.
-    jobs: Vec<(HostJob, Option<ShardSnapshot>)>,
+    jobs: vec::IntoIter<BatchJob>,
+    results: Vec<HostJobResult>,
+    read_error: ReadErrorSlot,
 }
+
+/// One job of a [`HostBatch`].
+pub struct BatchJob(HostJob, SnapshotReader);
+
+/// Belongs in [`HostBatch::push_result`], unless the job is [detached](crate::Node::record_detached_job).
+pub struct BatchJobResult(HostJobResult, ReadErrorSlot);
 
 #[derive(Debug)]
 pub struct HostBatchResult {
-    worker: u8,
+    /// `None` for a detached job.
+    worker: Option<u8>,
     results: Vec<HostJobResult>,
     read_error: Option<StorageError>,
 }
 
 impl HostBatch {
-    pub(crate) fn run(self) -> HostBatchResult {
-        let mut reader = SnapshotReader::default();
-        let run_job = |(job, snapshot): (HostJob, _)| {
-            reader.snapshot = snapshot;
-            job.run(&mut reader)
-        };
+    pub fn pop_job(&mut self) -> Option<BatchJob> {
+        self.jobs.next()
+    }
+
+    pub fn push_result(&mut self, result: BatchJobResult) {
+        self.results.push(result.0);
+    }
+
+    /// Runs the remaining jobs.
+    pub(crate) fn run(mut self) -> HostBatchResult {
+        self.results.extend(self.jobs.map(|job| job.run().0));
         HostBatchResult {
-            worker: self.worker,
-            results: self.jobs.into_iter().map(run_job).collect(),
-            read_error: reader.error.lock().take(),
+            worker: Some(self.worker),
+            results: self.results,
+            read_error: self.read_error.lock().take(),
+        }
+    }
+}
+
+impl BatchJob {
+    pub fn run(mut self) -> BatchJobResult {
+        BatchJobResult(self.0.run(&mut self.1), self.1.error)
+    }
+}
+
+impl From<BatchJobResult> for HostBatchResult {
+    fn from(BatchJobResult(result, read_error): BatchJobResult) -> Self {
+        Self {
+            worker: None,
+            results: vec![result],
+            read_error: read_error.lock().take(),
         }
     }
 }
@@ -50,17 +82,23 @@ impl HostWorkers {
     pub fn poll_batch(
         &mut self,
         host: &mut Host,
-        mut create_snapshot: impl FnMut(ShardId) -> Option<ShardSnapshot>,
+        mut create_reader: impl FnMut(ShardId, ReadErrorSlot) -> SnapshotReader,
     ) -> Option<HostBatch> {
         let (worker, jobs) = (0..WORKER_COUNT)
             .filter(|&worker| !self.0[usize::from(worker)])
             .map(|worker| (worker, host.poll_jobs(worker)))
             .find(|(_, jobs)| !jobs.is_empty())?;
         self.0[usize::from(worker)] = true;
-        let snapshots = Vec::from_iter(jobs.iter().map(|job| create_snapshot(job.get_shard())));
+        let read_error = ReadErrorSlot::default();
+        let jobs = Vec::from_iter(jobs.into_iter().map(|job| {
+            let reader = create_reader(job.get_shard(), read_error.clone());
+            BatchJob(job, reader)
+        }));
         Some(HostBatch {
             worker,
-            jobs: jobs.into_iter().zip(snapshots).collect(),
+            results: Vec::with_capacity(jobs.len()),
+            jobs: jobs.into_iter(),
+            read_error,
         })
     }
 
@@ -70,7 +108,9 @@ impl HostWorkers {
         host: &mut Host,
         batch: HostBatchResult,
     ) -> Result<(), StorageError> {
-        self.0[usize::from(batch.worker)] = false;
+        if let Some(worker) = batch.worker {
+            self.0[usize::from(worker)] = false;
+        }
         batch
             .results
             .into_iter()

@@ -4,7 +4,7 @@ use cdg_host::WORKER_COUNT;
 use cdg_storage::StorageError;
 
 use crate::Page;
-use crate::host_jobs::{HostBatch, HostBatchResult};
+use crate::host_jobs::{BatchJobResult, HostBatch, HostBatchResult};
 use crate::scans::ScanJob;
 use crate::transfer::{ChunkJob, ChunkResult};
 
@@ -57,6 +57,12 @@ pub enum JobResult {
     Transfer(Box<ChunkResult>),
     Scan(Result<Page, StorageError>),
     Host(Box<HostBatchResult>),
+}
+
+impl From<BatchJobResult> for JobResult {
+    fn from(detached: BatchJobResult) -> Self {
+        Self::Host(Box::new(detached.into()))
+    }
 }
 
 impl Job {

@@ -12,9 +12,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_host::ConnectionId;
+use cdg_host::archive::StoredObject;
 use cdg_replication::{ClusterStatus, NodeId, PacketError, Replication, ShardId};
 use cdg_storage::{Disk, StorageError, quarantine_files};
-use cdg_wire::{ClientFrame, Identity, Refusal, Response, ThreadName, Version};
+use cdg_wire::{ClientFrame, Identity, Refusal, Response, ThreadName, Version, get_thread_shard};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -183,6 +184,38 @@ impl Node {
         {
             self.handle_failure(error);
         }
+    }
+
+    /// Records that a running job has left its [`crate::HostBatch`], and will return a result of its own.
+    pub fn record_detached_job(&mut self) {
+        self.outstanding_job_count += 1;
+    }
+
+    /// As in [`Self::get_metrics`], without its cost.
+    pub fn get_pending_storage_erasure_count(&self) -> usize {
+        self.engine.store.storage.get_pending_erasure_count()
+    }
+
+    /// Returns the Raft term of `shard` if this node leads it.
+    pub fn get_leader_term(&self, shard: ShardId) -> Option<u64> {
+        let replication = &self.engine.replication;
+        (self.is_running() && self.engine.host.is_leader(shard))
+            .then(|| replication.get_last_term(shard))
+    }
+
+    /// See [`cdg_host::Host::commit_object`]. Only the leader whose term names `object` commits it.
+    pub fn commit_object(
+        &mut self,
+        thread: &ThreadName,
+        object: StoredObject,
+        on_commit: Box<dyn FnOnce() + Send>,
+    ) -> Result<(), Refusal> {
+        let shard = get_thread_shard(thread, self.directory.config.replication.shard_count);
+        if self.get_leader_term(shard) != Some(object.pointer.name.term) {
+            let reason = format!("the leadership of shard {shard} has ended");
+            return Err(create_retry_refusal(reason));
+        }
+        self.engine.host.commit_object(thread, object, on_commit)
     }
 
     /// Starts `request`, which ends with exactly one [`NodeOutput::Response`].

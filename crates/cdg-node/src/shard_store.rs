@@ -1,12 +1,15 @@
 //! Adapts the storage to the host's write batches and read interface.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use cdg_host::archive::is_archived_range;
 use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_replication::ShardId;
 use cdg_storage::{Storage, StorageError};
 
 use crate::snapshot_reader::{ReadErrorSlot, SnapshotReader};
-use crate::{NodeError, ThreadChanges};
+use crate::{NodeError, ObjectReader, ThreadChanges};
 
 pub(crate) struct ShardStore {
     pub storage: Storage,
@@ -14,6 +17,7 @@ pub(crate) struct ShardStore {
     pub changes: Option<ThreadChanges>,
     /// See [`crate::Node::get_erasure_version`].
     pub erasure_version: u64,
+    pub objects: Option<Arc<dyn ObjectReader>>,
     read_error: ReadErrorSlot,
 }
 
@@ -23,11 +27,13 @@ impl ShardStore {
             storage,
             changes: None,
             erasure_version: 0,
+            objects: None,
             read_error: ReadErrorSlot::default(),
         }
     }
 
-    pub fn apply_batch(&mut self, shard: ShardId, batch: &WriteBatch) {
+    /// `is_log_entry` is false for a chunk of a transfer, whose range deletions may all be erasures.
+    pub fn apply_batch(&mut self, shard: ShardId, batch: &WriteBatch, is_log_entry: bool) {
         self.erasure_version += u64::from(batch.purge);
         let store = self.storage.get_store();
         for operation in &batch.operations {
@@ -43,6 +49,11 @@ impl ShardStore {
                 }
                 WriteOperation::Delete { key } if batch.purge => store.erase_key(shard, key),
                 WriteOperation::Delete { key } => store.delete(shard, key.clone()),
+                WriteOperation::DeleteRange { start, end }
+                    if is_log_entry && is_archived_range(batch, start) =>
+                {
+                    store.delete_range(shard, start, end);
+                }
                 WriteOperation::DeleteRange { start, end } => {
                     store.erase_range(shard, start, Some(end));
                 }
@@ -64,10 +75,11 @@ impl ShardStore {
         &mut self,
         shard: ShardId,
         payload: &Bytes,
+        is_log_entry: bool,
     ) -> Result<WriteBatch, NodeError> {
         let batch = WriteBatch::decode(payload)
             .map_err(|source| NodeError::InvalidBatch { shard, source })?;
-        self.apply_batch(shard, &batch);
+        self.apply_batch(shard, &batch, is_log_entry);
         Ok(batch)
     }
 
@@ -75,6 +87,7 @@ impl ShardStore {
         SnapshotReader {
             snapshot: Some(self.storage.get_store().create_snapshot(shard)),
             error: self.read_error.clone(),
+            objects: self.objects.clone(),
         }
     }
 

@@ -1,12 +1,16 @@
 //! Adapts a shard snapshot to the host's read interface, whose errors are only messages.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cdg_host::archive::ObjectPointer;
 use cdg_host::store::{ReadError, ShardReader};
 use cdg_replication::ShardId;
 use cdg_storage::{ShardSnapshot, StorageError};
 use parking_lot::Mutex;
+
+use crate::ObjectReader;
 
 /// The first error of some readers. The node needs it to repair the damage.
 pub(crate) type ReadErrorSlot = Arc<Mutex<Option<StorageError>>>;
@@ -17,6 +21,7 @@ pub struct SnapshotReader {
     /// `None` if the shard is unreadable.
     pub(crate) snapshot: Option<ShardSnapshot>,
     pub(crate) error: ReadErrorSlot,
+    pub(crate) objects: Option<Arc<dyn ObjectReader>>,
 }
 
 impl SnapshotReader {
@@ -46,5 +51,16 @@ impl ShardReader for SnapshotReader {
         visit: &mut dyn FnMut(&[u8], Bytes) -> bool,
     ) -> Result<(), ReadError> {
         self.read_snapshot(|snapshot| snapshot.scan(start, Some(end), visit))
+    }
+
+    fn read_object(
+        &mut self,
+        shard: ShardId,
+        pointer: &ObjectPointer,
+        range: Range<usize>,
+    ) -> Result<Bytes, ReadError> {
+        let objects = self.objects.as_ref();
+        let objects = objects.ok_or_else(|| ReadError("this node has no object storage".into()))?;
+        objects.read_object(shard, pointer, range)
     }
 }

@@ -40,6 +40,9 @@ pub struct Config {
     /// The content of [`SECRET_FILE`].
     #[serde(skip)]
     pub rotated_secrets: Option<MemberSecrets>,
+    /// The directory of the file.
+    #[serde(skip)]
+    pub directory: PathBuf,
     /// The hash of the token that has every role and needs no quorum to be verified.
     pub admin_token_hash: TokenHash,
     /// The number of rotations of that token. A higher one in the token shard replaces it.
@@ -159,6 +162,7 @@ impl Config {
         let mut config: Self = read_toml_file(path)?;
         let directory = path.parent().unwrap_or(Path::new(""));
         config.rotated_secrets = read_rotated_secrets(directory)?;
+        config.directory = directory.to_owned();
         let tls_paths = config.tls.iter_mut().flat_map(|tls| {
             [
                 &mut tls.certificate_file,
@@ -269,6 +273,6 @@ fn get_default_listen_ip() -> IpAddr {
     Ipv4Addr::LOCALHOST.into()
 }
 
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }

@@ -25,6 +25,14 @@ impl Counter {
     }
 }
 
+/// The objects of the shards that the node led in its last pass.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ArchiveInventory {
+    pub object_count: u64,
+    pub byte_count: u64,
+    pub missing_count: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Counters {
     pub certificate_expiry_time: Mutex<Option<SystemTime>>,
@@ -42,6 +50,13 @@ pub(crate) struct Counters {
     pub peer_sent_bytes: Counter,
     pub head_views: Counter,
     pub head_view_mismatches: Counter,
+    pub archive_stored_objects: Counter,
+    pub archive_stored_bytes: Counter,
+    pub archive_reads: Counter,
+    pub archive_read_bytes: Counter,
+    pub archive_deleted_objects: Counter,
+    pub archive_errors: Counter,
+    pub archive_inventory: Mutex<ArchiveInventory>,
     pub index_backlog: Mutex<cdg_index::Backlog>,
     pub index_restarts: Counter,
     /// The last erasure version of the node that the files of the index are known to reflect.

@@ -49,6 +49,8 @@ pub enum ServerError {
     Tls(#[from] rustls::Error),
     #[error("failed to generate a certificate")]
     Certificate(#[from] rcgen::Error),
+    #[error("a request to object storage failed")]
+    ObjectStorage(#[from] object_store::Error),
     #[error(transparent)]
     Node(#[from] NodeError),
     #[error(transparent)]

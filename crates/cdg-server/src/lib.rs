@@ -13,6 +13,7 @@
 mod address;
 pub mod admin;
 mod admin_token;
+pub mod archive;
 pub mod audit;
 mod authenticator;
 pub mod backup;
@@ -30,7 +31,9 @@ mod error;
 pub mod files;
 mod forwarding;
 mod head_views;
+mod host_worker;
 mod http;
+mod https;
 mod inbox;
 mod index;
 pub mod inventory;

@@ -18,6 +18,7 @@ use crate::ServerError;
 use crate::client::Outbox;
 use crate::counters::Counters;
 use crate::forwarding::{RequestForwarder, RoutePublisher};
+use crate::host_worker::HostWorker;
 use crate::inbox::{Event, Inbox, ShardReply};
 use crate::peer::PeerLinks;
 use crate::refusal::create_retry_refusal;
@@ -97,6 +98,13 @@ fn spawn_job_thread(
     // The node has at most one job of each kind outstanding, which bounds the channel.
     let (sender, jobs) = mpsc::channel::<Job>();
     spawn_thread(&format!("cdg-{kind:?}").to_lowercase(), move || {
+        if let JobKind::Host(_) = kind {
+            return HostWorker {
+                inbox,
+                batches: jobs,
+            }
+            .run_batches(None);
+        }
         for job in jobs {
             let start_time = Instant::now();
             inbox.push_event(Event::JobFinished(job.run()));

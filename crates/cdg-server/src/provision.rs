@@ -4,6 +4,7 @@
 //! cluster.toml       secret, settings and a cache of the members; written last
 //! admin.token        the administrator token
 //! secret.toml        the secrets that replace the original one, after a rotation
+//! archive.toml       the bucket for idle threads, if any; written by the operator or a restore
 //! ca.pem, ca.key     the generated authority, if any
 //! node-ID/           self-contained and relocatable: cdg.toml, certificates, data/
 //! ```
@@ -23,7 +24,8 @@ use cdg_wire::timeline::create_timeline;
 use serde::{Deserialize, Serialize};
 
 use crate::admin_token::generate_admin_secret;
-use crate::backup::Backup;
+use crate::archive::{ArchiveSettings, Bucket, SETTINGS_FILE};
+use crate::backup::{Backup, reset_pointer_terms};
 use crate::certificates::{
     self, CA_CERTIFICATE_FILE, CA_KEY_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE,
 };
@@ -97,6 +99,8 @@ pub enum InitialContent {
     Restored {
         backup: Box<Backup>,
         previous_directory: Option<Box<ClusterDirectory>>,
+        /// The default is the file in the new directory, and then that in `previous_directory`.
+        archive_settings: Option<Box<ArchiveSettings>>,
         /// A drill takes a new cluster ID, so no store, backup or node takes it for the real cluster.
         is_drill: bool,
     },
@@ -149,6 +153,7 @@ impl ClusterDirectory {
             spec.content,
             InitialContent::Restored { is_drill: true, .. }
         );
+        let archive_settings = select_archive_settings(path, &spec.content)?;
         let (shard_count, backup, previous_directory) = match spec.content {
             InitialContent::Empty { shard_count } => (shard_count, None, None),
             InitialContent::Restored {
@@ -217,7 +222,11 @@ impl ClusterDirectory {
         // Of two concurrent commands only one passes this, so neither deletes the other's files.
         let token_path = cluster.get_admin_token_path();
         fs::File::create_new(&token_path).map_err(ServerError::wrap_file("create", &token_path))?;
-        if let Err(error) = cluster.write_files(backup.as_ref(), previous_directory.as_ref()) {
+        if let Err(error) = cluster.write_files(
+            backup.as_ref(),
+            previous_directory.as_ref(),
+            archive_settings,
+        ) {
             // The repeated command reports any path that remains.
             for path in cluster.list_created_paths() {
                 fs::remove_file(&path)
@@ -233,7 +242,15 @@ impl ClusterDirectory {
         &mut self,
         backup: Option<&Backup>,
         previous: Option<&Self>,
+        archive_settings: Option<ArchiveSettings>,
     ) -> Result<(), ServerError> {
+        if let Some((backup, settings)) = backup.zip(archive_settings.clone()) {
+            backup.upload_objects(&Bucket::new(
+                settings,
+                self.get_cluster_id(),
+                self.record.restore_id,
+            )?)?;
+        }
         // Like a node, the builder keeps every segment open.
         raise_descriptor_limit();
         let backup_token = backup.map(find_backup_admin_token).transpose()?.flatten();
@@ -242,6 +259,12 @@ impl ClusterDirectory {
         let (admin_batch, mut suspended_tokens) = (create_admin_batch(admin_token), HashSet::new());
         for member in self.list_members() {
             self.write_node_files(member)?;
+            if let Some(settings) = &archive_settings {
+                write_toml_file(
+                    &self.get_node_directory(member.id).join(SETTINGS_FILE),
+                    settings,
+                )?;
+            }
             let config = Config::load(&self.get_config_path(member.id))?;
             let mut builder = NodeBuilder::new(
                 &config.create_node_config(),
@@ -250,6 +273,11 @@ impl ClusterDirectory {
             )?;
             for page in backup.into_iter().flat_map(Backup::read_pages) {
                 let (shard, mut batch) = page?;
+                reset_pointer_terms(&mut batch).map_err(|error| {
+                    ServerError::InvalidConfig(format!(
+                        "the backup has an invalid pointer: {error}"
+                    ))
+                })?;
                 if shard == TOKEN_SHARD {
                     suspended_tokens.extend(suspend_legacy_tokens(&mut batch, admin_token.hash));
                 }
@@ -259,6 +287,9 @@ impl ClusterDirectory {
                 builder.write_batch(TOKEN_SHARD, &admin_batch)?;
             }
             builder.finish()?;
+        }
+        if let Some(settings) = &archive_settings {
+            write_toml_file(&self.path.join(SETTINGS_FILE), settings)?;
         }
         self.suspended_tokens = Vec::from_iter(suspended_tokens);
         self.save_record()
@@ -396,8 +427,12 @@ impl ClusterDirectory {
             .try_exists()
             .map_err(ServerError::wrap_file("read", &path))?;
         match self.record.nodes.iter().find(|member| member.id == id) {
-            Some(_) if has_config => self.update_node_config(&path),
-            Some(member) => self.write_node_files(member),
+            Some(_) if has_config => self.update_node_config(&path)?,
+            Some(member) => self.write_node_files(member)?,
+            None => return Ok(()),
+        }
+        match ArchiveSettings::load_optional(&self.path)? {
+            Some(settings) => write_toml_file(&path.with_file_name(SETTINGS_FILE), &settings),
             None => Ok(()),
         }
     }
@@ -690,6 +725,7 @@ impl ClusterDirectory {
         let admin_token = self.read_admin_record()?;
         let config = Config {
             rotated_secrets,
+            directory: self.get_node_directory(member.id),
             node_id: member.id,
             listen_ip: choose_listen_ip(&member.address),
             data_directory: "data".into(),
@@ -713,6 +749,37 @@ impl ClusterDirectory {
 
     fn save_record(&self) -> Result<(), ServerError> {
         write_toml_file(&self.path.join(RECORD_FILE), &self.record)
+    }
+}
+
+/// Fails if a backup has objects, and the new cluster in `path` has no bucket for them.
+fn select_archive_settings(
+    path: &Path,
+    content: &InitialContent,
+) -> Result<Option<ArchiveSettings>, ServerError> {
+    let InitialContent::Restored {
+        backup,
+        previous_directory,
+        archive_settings,
+        ..
+    } = content
+    else {
+        return ArchiveSettings::load_optional(path);
+    };
+    let mut settings = archive_settings.as_deref().cloned();
+    for directory in [path]
+        .into_iter()
+        .chain(previous_directory.as_ref().map(|previous| &*previous.path))
+    {
+        if settings.is_none() {
+            settings = ArchiveSettings::load_optional(directory)?;
+        }
+    }
+    match backup.count_objects() {
+        count @ 1.. if settings.is_none() => Err(ServerError::InvalidConfig(format!(
+            "the backup has {count} archived objects, which need a bucket: pass --archive with an {SETTINGS_FILE}"
+        ))),
+        _ => Ok(settings),
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::admin::AdminService;
+use crate::archive::{Archive, run_passes};
 use crate::audit::ReadRecorder;
 use crate::authenticator::Authenticator;
 use crate::client::{Backend, ClientContext, serve_clients};
@@ -38,6 +39,7 @@ use crate::{ServerError, Service, TokenHash};
 /// More workers than this only contend for the one node thread.
 const MAX_CLIENT_WORKER_COUNT: usize = 8;
 const PEER_WORKER_COUNT: usize = 2;
+const ARCHIVE_WORKER_COUNT: usize = 2;
 const CERTIFICATE_WARNING_TIME: Duration = Duration::from_secs(14 * 24 * 60 * 60);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -59,7 +61,15 @@ pub fn run_server(
     let limits = fit_descriptor_limit(config.limits);
     // Opened before listening, so that clients try another node instead of waiting for this one.
     let disk = open_disk(config)?;
+    let counters = Arc::new(Counters::default());
+    let archive_runtime = create_runtime("cdg-archive", ARCHIVE_WORKER_COUNT)?;
+    let archive = Arc::new(Archive::open(
+        config,
+        counters.clone(),
+        archive_runtime.handle().clone(),
+    )?);
     let node_config = NodeConfig {
+        objects: Some(archive.clone()),
         restart_marker: open_restart_marker(config).map(|file| Arc::new(file) as _),
         ..config.create_node_config()
     };
@@ -75,7 +85,6 @@ pub fn run_server(
     let http_listener = bind_service(config, Service::Http, &client_runtime)?;
 
     let inbox = Arc::new(Inbox::default());
-    let counters = Arc::new(Counters::default());
     let authenticator = Arc::new(Authenticator::new(config, counters.clone())?);
     let (successor_sender, mut successors) = tokio::sync::mpsc::channel(1);
     let peer_context = Arc::new(PeerContext {
@@ -149,6 +158,7 @@ pub fn run_server(
             )
             .into(),
             redaction,
+            archive: archive.clone(),
             audit,
             head_views: HeadViewService::new(
                 config,
@@ -200,6 +210,8 @@ pub fn run_server(
         let report = move |is_valid| report_certificate(&context, &monitored, is_valid);
         client_runtime.spawn(tls.monitor_certificate(files, address.clone(), report));
     }
+    archive_runtime.spawn(archive.clone().reload_periodically());
+    archive_runtime.spawn(run_passes(archive, inbox.clone(), config.shard_count));
     client_runtime.spawn(threads.evict_periodically());
     client_runtime.spawn(authenticator.clone().confirm_periodically());
     client_runtime.spawn(authenticator.clone().exchange_admin_records_periodically());
@@ -224,6 +236,7 @@ pub fn run_server(
     });
     client_runtime.shutdown_background();
     peer_runtime.shutdown_background();
+    archive_runtime.shutdown_background();
     result
 }
 

@@ -442,6 +442,7 @@ impl SyncClient {
                     self.requests.fail_all(&mut self.transport, &error);
                     self.has_background_download = false;
                 }
+                self.requests.record_session_error(&error);
                 self.status.last_error = Some(error);
             }
             if let Some(hint) = hint.filter(|_| is_host_lost) {

@@ -66,6 +66,8 @@ struct SyncRequest {
     start_ms: u64,
     timeout: SyncTimeout,
     start_status: SyncStatus,
+    /// Why the last session during the request ended. A later session may open, and then stall for the same reason.
+    session_error: Option<SyncError>,
     /// The deltas that must still be acknowledged. `None` until they are first listed.
     unacknowledged: Option<Vec<DeltaRange>>,
     /// Whether the barrier must follow them: one is a redaction, whose blobs the host erases before it
@@ -190,6 +192,7 @@ impl SyncRequests {
             start_status,
             unacknowledged: None,
             needs_later_barrier: false,
+            session_error: None,
             is_barrier_sent: false,
             barrier_offset: None,
             connected_ms: None,
@@ -328,6 +331,12 @@ impl SyncRequests {
         Ok(())
     }
 
+    pub fn record_session_error(&mut self, error: &SyncError) {
+        for request in &mut self.pending {
+            request.session_error = Some(error.clone());
+        }
+    }
+
     pub fn fail_all(&mut self, transport: &mut Transport, error: &SyncError) {
         for request in self.pending.drain(..) {
             transport.outputs.push_back(ClientOutput::SyncFinished {
@@ -342,7 +351,7 @@ impl SyncRequests {
             request.get_deadline_ms(transport, &self.extension) <= transport.now_ms
         });
         for request in Vec::from_iter(expired) {
-            let last_error = last_error.cloned().map(Box::new);
+            let last_error = last_error.cloned().or(request.session_error).map(Box::new);
             let cause = match request.timeout {
                 SyncTimeout::Deadline(timeout) => Cause::Deadline {
                     timeout,

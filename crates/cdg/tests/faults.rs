@@ -30,6 +30,7 @@ fn recorded_histories_satisfy_the_promises() {
                 options,
                 FAULT_COUNT,
                 SharedRole::Admin,
+                None,
             ))
         });
     }
@@ -39,7 +40,7 @@ fn recorded_histories_satisfy_the_promises() {
 fn a_restore_under_users_without_the_admin_role_satisfies_the_promises() {
     const SEED_WITH_RESTORES: u64 = 100;
     run_seed(SEED_WITH_RESTORES, |options| {
-        let result = record_local_cluster(options, FAULT_COUNT, SharedRole::Write);
+        let result = record_local_cluster(options, FAULT_COUNT, SharedRole::Write, None);
         options.check_run(result)
     });
 }

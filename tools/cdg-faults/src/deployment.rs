@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cdg_testkit::{
-    DEFAULT_TIMEOUT, Endpoint, LinkState, PortRange, Proxy, Signal, remove_restart_marker,
-    reserve_ports, run_command, run_json_command, send_signal, spawn_server, wait_until,
+    DEFAULT_TIMEOUT, Endpoint, LinkState, ObjectStorage, PortRange, Proxy, Signal,
+    remove_restart_marker, reserve_ports, run_command, run_json_command, send_signal, spawn_server,
+    wait_until,
 };
 use serde_json::Value;
 
@@ -30,6 +32,12 @@ backlog_mib = 1
 download_buffer_mib = 1
 entry_cache_mib = 1
 ";
+
+/// The catalog's activity time lags while a thread has sessions, so this also archives threads in use.
+const EAGER_ARCHIVING: &str = "idle_seconds = 1\nmin_object_bytes = 1\ndeletion_delay_seconds = 20";
+const NO_ARCHIVING: &str =
+    "idle_seconds = 1\nmin_object_bytes = 4000000000\ndeletion_delay_seconds = 1";
+const BACKUP_INTERVAL: Duration = Duration::from_secs(3);
 
 struct Node {
     id: usize,
@@ -71,6 +79,7 @@ pub struct Deployment {
     ports: PortRange,
     admin_token: String,
     has_low_limits: bool,
+    storage: Option<ObjectStorage>,
     nodes: BTreeMap<usize, Node>,
     /// Keyed by source slot, destination slot and port offset.
     links: BTreeMap<(usize, usize, usize), Proxy>,
@@ -83,6 +92,7 @@ impl Deployment {
         node_count: usize,
         shard_count: u32,
         has_low_limits: bool,
+        storage: Option<ObjectStorage>,
     ) -> Result<Self> {
         let mut deployment = Self {
             binary: binary.to_owned(),
@@ -90,6 +100,7 @@ impl Deployment {
             ports: reserve_ports((SLOT_COUNT * PORTS_PER_SLOT) as u16)?,
             admin_token: String::new(),
             has_low_limits,
+            storage,
             nodes: BTreeMap::new(),
             links: BTreeMap::new(),
         };
@@ -103,6 +114,8 @@ impl Deployment {
                 }
             }
         }
+        fs::create_dir_all(deployment.get_cluster_directory())?;
+        deployment.write_archive_settings(EAGER_ARCHIVING)?;
         let mut command = Command::new(binary);
         command.args(["cluster", "init", "--shards", &shard_count.to_string()]);
         deployment.create_nodes(command, node_count)?;
@@ -111,6 +124,7 @@ impl Deployment {
 
     /// Replaces the stopped cluster by one that is restored from the latest backup.
     pub fn restore_backup(&mut self, node_count: usize) -> Result<()> {
+        self.set_bucket_link(LinkState::Connected);
         let previous_directory = self.directory.join("previous-cluster");
         remove_directory(&previous_directory)?;
         fs::rename(self.get_cluster_directory(), &previous_directory)?;
@@ -326,8 +340,69 @@ impl Deployment {
         self.set_links(state, |from, to| ends.contains(&from) && ends.contains(&to));
     }
 
+    pub fn has_bucket(&self) -> bool {
+        self.storage.is_some()
+    }
+
+    pub fn set_bucket_link(&self, state: LinkState) {
+        if let Some(storage) = &self.storage {
+            storage.set_state(state);
+        }
+    }
+
+    fn write_archive_settings(&self, options: &str) -> Result<()> {
+        let Some(storage) = &self.storage else {
+            return Ok(());
+        };
+        let nodes = (self.list_slots().into_iter()).map(|slot| self.get_node_directory(slot));
+        for directory in nodes.chain([self.get_cluster_directory()]) {
+            fs::write(
+                directory.join("archive.new"),
+                storage.format_settings(options),
+            )?;
+            fs::rename(
+                directory.join("archive.new"),
+                directory.join("archive.toml"),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Stops archiving, and waits until the cluster's prefix has exactly the objects that have pointers.
+    /// Returns their number.
+    pub fn finish_archiving(&self) -> Result<usize> {
+        let Some(storage) = &self.storage else {
+            return Ok(0);
+        };
+        self.write_archive_settings(NO_ARCHIVING)?;
+        let record = fs::read_to_string(self.get_cluster_directory().join("cluster.toml"))?;
+        let [cluster_id, restore_id] = ["cluster_id", "restore_id"].map(|key| {
+            let line = record.lines().find(|line| line.starts_with(key));
+            line.and_then(|line| line.split('"').nth(1))
+                .unwrap_or_default()
+        });
+        let (prefix, mut counts) = (format!("{cluster_id}-{restore_id}/"), None);
+        // A backup counts the pointers, and the first one fails unless their objects exist.
+        let mut backup = self.create_command(&["backup", "--json", "--timeout", COMMAND_TIMEOUT]);
+        backup.arg(self.directory.join("final-backup"));
+        let result = wait_until("the bucket matches the pointers", DEFAULT_TIMEOUT, || {
+            // A backup pauses the passes of the nodes.
+            std::thread::sleep(BACKUP_INTERVAL);
+            let pointer_count = run_json_command(&mut backup).ok()?["object_count"].as_u64()?;
+            let names = storage.list_objects().ok()?;
+            let object_count = names
+                .iter()
+                .filter(|name| name.starts_with(&prefix))
+                .count();
+            counts = Some((object_count, pointer_count));
+            (object_count as u64 == pointer_count).then_some(object_count)
+        });
+        result.with_context(|| format!("the numbers of objects and pointers are {counts:?}"))
+    }
+
     /// Reconnects all links, and starts or resumes all nodes.
     pub fn clear_faults(&mut self) -> Result<()> {
+        self.set_bucket_link(LinkState::Connected);
         self.set_links(LinkState::Connected, |_, _| true);
         for slot in self.list_slots() {
             self.signal_node(slot, Signal::Continue);

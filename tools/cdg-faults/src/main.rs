@@ -11,7 +11,7 @@ use cdg_faults::{
     RunOptions, SharedRole, SingleFault, check_merges, record_external_cluster,
     record_local_cluster, record_single_faults,
 };
-use cdg_testkit::Endpoint;
+use cdg_testkit::{Endpoint, ObjectStorage};
 use clap::Parser;
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -50,6 +50,9 @@ enum Command {
         /// The role of the two users of the shared thread
         #[arg(long, value_enum, default_value_t = SharedRole::Admin)]
         shared_role: SharedRole,
+        /// Archive all threads to a SeaweedFS server that the run starts, and fault the link to it
+        #[arg(long)]
+        archive: bool,
     },
     /// Require progress while each node in turn has FAULT. A failed run keeps its directory too
     Hold {
@@ -109,9 +112,11 @@ fn main() -> Result<ExitCode> {
             batch,
             faults,
             shared_role,
+            archive,
         } => {
             return run_seeds(&binary, seed, &batch, &|options| {
-                options.check_run(record_local_cluster(options, faults, shared_role))
+                let storage = archive.then(ObjectStorage::start).transpose()?;
+                options.check_run(record_local_cluster(options, faults, shared_role, storage))
             });
         }
         Command::Hold { batch, fault } => {

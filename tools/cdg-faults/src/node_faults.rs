@@ -82,6 +82,9 @@ impl<'a> FaultInjector<'a> {
             if self.random.random_bool(0.15) {
                 self.begin_backup(OPTIONAL_BACKUP_TIMEOUT)?;
             }
+            if self.deployment.has_bucket() && self.random.random_bool(0.4) {
+                self.cut_bucket_link();
+            }
             let fault = self.choose_item(&faults);
             let mut slot = self.choose_item(&self.deployment.list_slots());
             if self.random.random() {
@@ -96,6 +99,15 @@ impl<'a> FaultInjector<'a> {
             self.finish_backup();
         }
         Ok(())
+    }
+
+    /// With only the requests passing, an object is stored or deleted although its request fails.
+    fn cut_bucket_link(&mut self) {
+        use LinkState::*;
+        let state = self.choose_item(&[Refusing, Silent, RequestsOnly]);
+        self.deployment.set_bucket_link(state);
+        (self.recorder).record_fault(format_args!("CutBucketLink"), format!("{state:?}"));
+        self.sleep_randomly();
     }
 
     fn inject_fault(&mut self, fault: NodeFault, slot: usize) -> Result<()> {

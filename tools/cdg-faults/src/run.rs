@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
-use cdg_testkit::{DEFAULT_TIMEOUT, search_files, wait_until};
+use anyhow::{Result, ensure};
+use cdg_testkit::{DEFAULT_TIMEOUT, ObjectStorage, search_files, wait_until};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -41,13 +41,15 @@ impl RunOptions {
     }
 }
 
-/// Records clients of a new local cluster during `fault_count` node faults.
+/// Records clients of a new local cluster during `fault_count` node faults. With `storage`, the nodes archive
+/// every thread at once, and their link to the bucket fails too.
 ///
 /// An error means that a process crashed or that the cluster did not recover.
 pub fn record_local_cluster(
     options: &RunOptions,
     fault_count: usize,
     shared_role: SharedRole,
+    storage: Option<ObjectStorage>,
 ) -> Result<()> {
     let mut random = StdRng::seed_from_u64(options.seed);
     let recorder = Recorder::create(&options.get_history_path())?;
@@ -63,6 +65,7 @@ pub fn record_local_cluster(
         node_count,
         shard_count,
         has_low_limits,
+        storage,
     )?;
     deployment.recover_cluster()?;
     let endpoint = deployment.get_endpoint();
@@ -81,6 +84,15 @@ pub fn record_local_cluster(
         &recorder,
         &workload.list_acknowledged_secrets(),
     );
+
+    if deployment.has_bucket() {
+        let object_count = deployment.finish_archiving()?;
+        ensure!(object_count > 0, "the cluster has archived nothing");
+        // Without the caches of the nodes, this reads every object that the deletions have left.
+        deployment.kill_all_nodes()?;
+        deployment.recover_cluster()?;
+        workload.read_from_new_replicas()?;
+    }
 
     // Under load, checkpoints and other erasures remove text even if its own purge is skipped. So
     // these are redacted one at a time on the idle cluster. The first erasure moves the others from

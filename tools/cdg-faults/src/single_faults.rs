@@ -40,7 +40,8 @@ pub fn record_single_faults(options: &RunOptions, fault: SingleFault) -> Result<
     let recorder = Recorder::create(&options.get_history_path())?;
     let node_count = random.random_range(REPLICA_COUNT..=REPLICA_COUNT + 1);
     let (binary, directory) = (&options.binary, &options.directory);
-    let mut deployment = Deployment::start(binary, directory, node_count, SHARD_COUNT, false)?;
+    let mut deployment =
+        Deployment::start(binary, directory, node_count, SHARD_COUNT, false, None)?;
     if fault == SingleFault::RebootBesideDeadNode && node_count == REPLICA_COUNT {
         deployment.add_witness(node_count)?;
     }

@@ -8,6 +8,7 @@ mod cluster;
 mod endpoint;
 mod error;
 mod http;
+mod object_storage;
 mod ports;
 mod process;
 mod proxy;
@@ -21,6 +22,7 @@ pub use cluster::{Cluster, ClusterDescription, ClusterOptions, NodeDescription};
 pub use endpoint::Endpoint;
 pub use error::{Error, Result};
 pub use http::{HttpResponse, fetch_http, fetch_http_with_token, post_json, send_get_request};
+pub use object_storage::ObjectStorage;
 pub use ports::{PortRange, reserve_ports};
 pub use process::{
     Signal, is_process_running, run_command, run_json_command, send_signal, spawn_server,
@@ -29,5 +31,5 @@ pub use process::{
 pub use proxy::{LinkState, Network, Proxy};
 pub use reboot::remove_restart_marker;
 pub use rpc::{RequestId, RpcProcess};
-pub use search::search_files;
+pub use search::{contains_bytes, search_files};
 pub use wait::{DEFAULT_TIMEOUT, wait_until};

@@ -8,10 +8,12 @@ use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cdg_wire::MAX_PIECE_BYTES;
 use cdg_wire::blocks::{BlockKey, SealedBlock};
 
 use super::block_tracker::BlockLocation;
 use crate::ThreadId;
+use crate::archive::pointer::find_object_number;
 use crate::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry, ItemNumber, is_joinable};
 use crate::log_reader::LogReader;
 use crate::store::ReadError;
@@ -184,9 +186,15 @@ pub(super) fn prepare_entry(
         entry.chunk = (&chunk).into();
         return Ok(chunk.get_decoded_bytes());
     }
+    let mut read_bytes = 0;
+    // Otherwise each small chunk of an object would need a job of its own.
+    if find_object_number(entry).is_some() && entry.chunk.byte_count <= MAX_PIECE_BYTES {
+        entry.chunk.content = Content::Inline(log.read_stored_chunk(entry)?.as_bytes().clone());
+        read_bytes = entry.chunk.byte_count;
+    }
     if let Content::Inline(bytes) = &mut entry.chunk.content {
         // A slice would retain its whole block or write batch, which the cache does not count.
         *bytes = Bytes::copy_from_slice(bytes);
     }
-    Ok(0)
+    Ok(read_bytes)
 }

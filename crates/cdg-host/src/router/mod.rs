@@ -19,6 +19,7 @@ use self::requests::RequestJobOutput;
 use self::validations::{ValidationJobOutput, WaitingValidations};
 use crate::ConnectionId;
 use crate::admission::Waiter;
+use crate::archive::StoredObject;
 use crate::blobs::{BlobEvent, BlobJobOutput, BlobService};
 use crate::config::{HostConfig, HostMetrics};
 use crate::context::{Connection, Context, STARTUP_RETRY_DELAY_MS};
@@ -27,7 +28,7 @@ use crate::distributor::{Distributor, DownloadJobOutput};
 use crate::jobs::JobQueues;
 use crate::outbox::HostOutput;
 use crate::retention::{RetentionJobOutput, Sweeper};
-use crate::shard_host::{ShardEvent, ShardHost, ShardJobOutput};
+use crate::shard_host::{ObjectCommit, ShardEvent, ShardHost, ShardJobOutput};
 
 enum JobOutput {
     Shard(ShardJobOutput),
@@ -168,6 +169,21 @@ impl Host {
     /// Returns the threads for whose scan a session has begun to wait since the last call.
     pub fn take_scan_requests(&mut self) -> BTreeSet<ThreadName> {
         self.distributor.take_scan_requests()
+    }
+
+    /// Replaces the chunks that `object` holds by its pointer, and calls `on_commit` once that is applied. It drops
+    /// `on_commit` if the range has changed since it was read, or is being rewritten, or if leadership ends. Only in
+    /// the last case may the pointer still commit.
+    pub fn commit_object(
+        &mut self,
+        thread: &ThreadName,
+        object: StoredObject,
+        on_commit: Box<dyn FnOnce() + Send>,
+    ) -> Result<(), Refusal> {
+        let commit = ObjectCommit { object, on_commit }.into();
+        let result = self.shard_host.commit_object(&self.context, thread, commit);
+        self.dispatch_events();
+        result
     }
 
     /// Advances the monotonic time. Call it every 10 to 100 ms.

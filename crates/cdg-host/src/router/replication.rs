@@ -23,6 +23,10 @@ impl Host {
         }
     }
 
+    pub fn is_leader(&self, shard: ShardId) -> bool {
+        (self.context.shards.get(shard)).is_some_and(|state| state.is_leader)
+    }
+
     /// Starts hosting the shard. Call it only when an entry of the current term, and every earlier
     /// proposal, is applied.
     pub fn handle_leadership_gained(&mut self, shard: ShardId) {
@@ -91,10 +95,8 @@ impl Host {
             self.start_applied_validations(shard, batch);
             self.distributor
                 .handle_follower_write(&self.shard_host.threads, shard);
-            if batch.purge {
-                self.shard_host
-                    .unload_erased_threads(&mut self.context, shard, batch);
-            }
+            self.shard_host
+                .unload_erased_threads(&mut self.context, shard, batch);
             return self.dispatch_events();
         }
         while let Some(write) =

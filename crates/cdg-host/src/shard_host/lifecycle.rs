@@ -6,13 +6,14 @@ use cdg_wire::{MAX_ITEM_COUNT, Refusal, ShardId, ThreadName};
 use super::ShardHost;
 use super::events::{LogChange, ShardEvent, ShardJobOutput, ThreadJobOutput};
 use super::thread::{LoadWaiter, Thread};
+use crate::archive::is_pointer_key;
 use crate::context::Context;
 use crate::deletion::{create_deletion_refusal, write_first_actors};
 use crate::index::LogIndex;
 use crate::jobs::{BACKGROUND_QUEUE, Job, JobClass};
 use crate::keys::parse_thread_name;
 use crate::loading::{Records, list_work_keys, read_thread};
-use crate::store::WriteBatch;
+use crate::store::{WriteBatch, WriteOperation};
 use crate::{ThreadId, catalog};
 
 impl ShardHost {
@@ -128,6 +129,9 @@ impl ShardHost {
             LoadWaiter::Fetch(connection, request) => {
                 (connection, self.start_fetch(connection, request))
             }
+            LoadWaiter::ObjectCommit(commit) => {
+                return self.start_object_commit(context, id, *commit);
+            }
             LoadWaiter::ItemErasure if self.threads.get(id).is_none() => return,
             LoadWaiter::ItemErasure => {
                 return self.erase_unfinished_items(context, id, |_, _| true);
@@ -164,18 +168,19 @@ impl ShardHost {
         }
     }
 
-    /// Drops what this follower has read of the threads that the purging `batch` changes.
+    /// Drops what this follower has read of the threads whose chunks `batch` erases or archives.
     pub fn unload_erased_threads(
         &mut self,
         context: &mut Context,
         shard: ShardId,
         batch: &WriteBatch,
     ) {
-        let refusal = context.shards[shard].create_redirect();
-        for operation in &batch.operations {
-            if let Some(name) = parse_thread_name(operation.get_fields().1)
+        for (_, key, _) in batch.operations.iter().map(WriteOperation::get_fields) {
+            if (batch.purge || is_pointer_key(key))
+                && let Some(name) = parse_thread_name(key)
                 && let Some(thread) = self.threads.find_id(shard, &name)
             {
+                let refusal = context.shards[shard].create_redirect();
                 self.unload_thread(context, thread, &refusal);
             }
         }

@@ -4,6 +4,7 @@
 //! committed and proposed entries, assigns it log offsets and proposes it. Only when the proposal
 //! is applied does it acknowledge the upload and report its entry.
 
+mod archiving;
 mod backfills;
 mod commit;
 mod converted_threads;
@@ -42,7 +43,7 @@ use self::migration_queue::MigrationQueue;
 use self::secret_checks::FingerprintSets;
 use self::sessions::Session;
 pub(crate) use self::sessions::SessionKind;
-pub(crate) use self::thread::Thread;
+pub(crate) use self::thread::{ObjectCommit, Thread};
 pub(crate) use self::thread_table::ThreadTable;
 use self::upload_state::StepEvent;
 pub(crate) use self::upload_state::UploadStep;
@@ -64,6 +65,8 @@ pub(crate) struct ShardHost {
     negotiating_threads: BTreeSet<ThreadId>,
     /// The threads that may have unfinished uploads in pieces.
     staging_threads: BTreeSet<ThreadId>,
+    /// The threads whose redaction step has failed, each with the time of its next attempt, in that order.
+    redaction_retries: VecDeque<(u64, ShardId, ThreadName)>,
     fingerprint_sets: FingerprintSets,
     validations: RemoteValidations,
     join_queue: JoinQueue,
@@ -85,6 +88,7 @@ impl ShardHost {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.expire_pieces(context);
         self.expire_remote_validations(context);
+        self.retry_redactions(context);
         self.start_join(context);
         self.continue_migrations(context);
         for thread in self.negotiating_threads.clone() {

@@ -21,8 +21,25 @@ use crate::store::WriteBatch;
 
 /// The number of pieces that a rewrite proposes before it waits for their commit.
 const WINDOW_PIECE_COUNT: usize = 4;
+/// The delay before a redaction step is repeated after a failed read, as in an outage of the bucket.
+const RETRY_DELAY_MS: u64 = 1000;
 
 impl ShardHost {
+    /// Call it on each tick. A new leader finds the same threads by their work keys.
+    pub(super) fn retry_redactions(&mut self, context: &Context) {
+        while let Some((_, shard, name)) =
+            (self.redaction_retries).pop_front_if(|(due_ms, ..)| *due_ms <= context.now_ms)
+        {
+            if context.shards[shard].is_leader
+                && let Ok(id) = self.find_or_load_thread(context, shard, &name)
+                && self.threads[id].load_waiters.is_none()
+            {
+                self.threads[id].rewrite.has_redaction_work = true;
+                self.start_next_rewrite(context, id);
+            }
+        }
+    }
+
     /// Starts the thread's next redaction step or backfill, unless a rewrite is running.
     pub(super) fn start_next_rewrite(&mut self, context: &Context, id: ThreadId) {
         while let Some(state) = self.threads.get_mut(id).map(|thread| &mut thread.rewrite)
@@ -66,6 +83,7 @@ impl ShardHost {
             };
             ThreadJobOutput::Rewritten(PendingRewrite {
                 batches,
+                has_moved_chunks: writer.has_moved_chunks,
                 outcome: create_outcome(result),
             })
         });
@@ -79,6 +97,9 @@ impl ShardHost {
         mut rewrite: PendingRewrite,
     ) {
         if rewrite.batches.is_empty() {
+            if rewrite.has_moved_chunks {
+                self.invalidate_content(id);
+            }
             return self.finish_rewrite(context, id, rewrite.outcome);
         }
         let mut byte_count = 0;
@@ -101,11 +122,18 @@ impl ShardHost {
             RewriteOutcome::Redaction {
                 end_offset,
                 rewritten_ranges,
-            } => {
-                // After an error the ranges stay pending, and the next load of the thread tries again.
-                if let Ok(ranges) = rewritten_ranges {
-                    self.finish_redaction_step(context, id, &ranges, end_offset);
+            } => match rewritten_ranges {
+                Ok(ranges) => self.finish_redaction_step(context, id, &ranges, end_offset),
+                Err(_) => {
+                    let (thread, due_ms) = (&self.threads[id], context.now_ms + RETRY_DELAY_MS);
+                    let retries = &mut self.redaction_retries;
+                    if !retries.iter().any(|(_, _, name)| *name == thread.name) {
+                        retries.push_back((due_ms, thread.shard, thread.name.clone()));
+                    }
                 }
+            },
+            RewriteOutcome::ObjectCommit(on_commit) => {
+                on_commit.into_iter().for_each(|call| call())
             }
             RewriteOutcome::Migration(Ok(byte_count)) => {
                 context.admission.record_migrated_bytes(byte_count);

@@ -12,6 +12,7 @@ use cdg_wire::{
 use super::negotiation::Negotiation;
 use super::upload_state::StepEvent;
 use crate::admission::Grant;
+use crate::archive::StoredObject;
 use crate::audit::AuditedWriters;
 use crate::catalog::CatalogRecord;
 use crate::entry::Entry;
@@ -194,6 +195,13 @@ pub(super) enum LoadWaiter {
     Fetch(ConnectionId, Box<FetchRequest>),
     /// A new fingerprint erases the thread's unfinished items.
     ItemErasure,
+    ObjectCommit(Box<ObjectCommit>),
+}
+
+/// See [`crate::Host::commit_object`].
+pub(crate) struct ObjectCommit {
+    pub object: StoredObject,
+    pub on_commit: Box<dyn FnOnce() + Send>,
 }
 
 /// What waits until a thread's proposed writes are committed.
@@ -223,6 +231,8 @@ pub(super) struct TranscriptBackfill {
 pub(crate) struct PendingRewrite {
     /// The writes that are not proposed yet.
     pub(super) batches: VecDeque<WriteBatch>,
+    /// See [`crate::rewrite::LogWriter::has_moved_chunks`].
+    pub(super) has_moved_chunks: bool,
     pub(super) outcome: RewriteOutcome,
 }
 
@@ -238,6 +248,8 @@ pub(super) enum RewriteOutcome {
         end_offset: u64,
         rewritten_ranges: Result<Vec<DeltaRange>, Refusal>,
     },
+    /// `None` if the pointer is not written.
+    ObjectCommit(Option<Box<dyn FnOnce() + Send>>),
     /// The stored size of the migrated entries.
     Migration(Result<usize, Refusal>),
     Backfill {

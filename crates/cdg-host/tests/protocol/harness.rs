@@ -23,6 +23,8 @@ use cdg_wire::{
     get_thread_shard,
 };
 
+use crate::bucket::{BucketReader, MemoryBucket};
+
 pub const SHARD_COUNT: u32 = 2;
 pub const THREAD: &str = "project/thread";
 /// A test token is `USER:ROLE`, for the project of [`THREAD`].
@@ -83,6 +85,7 @@ pub struct World {
     pub now_ms: u64,
     pub nodes: Vec<Node>,
     pub replicas: Vec<Replica>,
+    pub bucket: MemoryBucket,
     pub leader: usize,
     /// Without a quorum, proposals and read indexes wait.
     pub has_quorum: bool,
@@ -137,6 +140,7 @@ impl World {
             now_ms: 0,
             nodes: (0..HOST_COUNT).map(create_node).collect(),
             replicas: Vec::new(),
+            bucket: MemoryBucket::default(),
             leader: 0,
             has_quorum: true,
             is_firewalled: false,
@@ -488,7 +492,7 @@ impl World {
                     let results = host
                         .poll_jobs(worker)
                         .into_iter()
-                        .map(|job| job.run(shards));
+                        .map(|job| job.run(&mut BucketReader(shards, &self.bucket)));
                     (self.now_ms + self.job_duration_ms, results.collect())
                 });
             }
@@ -617,7 +621,7 @@ impl World {
     pub fn list_host_chunks(&mut self) -> Vec<Chunk> {
         let name = parse_name(THREAD);
         read_thread_chunks(
-            &mut self.nodes[self.leader].shards,
+            &mut BucketReader(&self.nodes[self.leader].shards, &self.bucket),
             get_thread_shard(&name, SHARD_COUNT),
             &name,
         )
@@ -626,7 +630,8 @@ impl World {
 
     /// Returns the runs of [`THREAD`] as the leader stores them, before pending redactions.
     pub fn list_stored_runs(&self) -> Vec<Run> {
-        let (name, mut shards) = (parse_name(THREAD), self.nodes[self.leader].shards.clone());
+        let name = parse_name(THREAD);
+        let mut shards = BucketReader(&self.nodes[self.leader].shards, &self.bucket);
         decode_sorted_runs(
             &read_stored_chunks(&mut shards, get_thread_shard(&name, SHARD_COUNT), &name).unwrap(),
         )

@@ -1,6 +1,8 @@
 //! Clients and hosts joined in memory, in virtual time. Replication is replaced by a queue.
 
+mod archive;
 mod blobs;
+mod bucket;
 mod caches;
 mod connection_queue;
 mod erasure;

@@ -18,6 +18,7 @@ use super::{AdminRequest, ScanPage, ScanRequest};
 use crate::AdminTokenRecord;
 use crate::TokenHash;
 use crate::admin_token::generate_admin_secret;
+use crate::archive::ObjectRequest;
 use crate::delegated_tokens::{DelegatedToken, DelegationRequest};
 use crate::secret::{append_certificate_pin, generate_token_secret};
 use crate::sign_on::SignOnSettings;
@@ -286,6 +287,15 @@ impl AdminClient {
             .iter()
             .map(|response| ScanPage::decode(response).map_err(create_decode_error))
             .collect()
+    }
+
+    /// Pipelines `requests`, and returns their bytes in the same order.
+    pub(crate) fn read_object_ranges(
+        &mut self,
+        requests: impl Iterator<Item = ObjectRequest>,
+    ) -> Result<Vec<Bytes>, SyncError> {
+        let payloads = requests.map(|request| encode_request(&AdminRequest::ReadObject(request)));
+        self.requests.send_admin_batch(payloads)
     }
 
     fn read_values(&mut self, shard: ShardId, keys: KeyRange) -> Result<Vec<Bytes>, SyncError> {

@@ -7,6 +7,7 @@ use cdg_node::{MembershipChange, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::scan::ScanRequest;
+use crate::archive::ObjectRequest;
 use crate::audit::AuditRequest;
 use crate::delegated_tokens::DelegationRequest;
 use crate::redaction::{BlobQuery, SearchPoll};
@@ -63,6 +64,8 @@ pub(crate) enum AdminRequest {
         record: AdminTokenRecord,
     },
     Scan(ScanRequest),
+    /// Any node answers it from its bucket.
+    ReadObject(ObjectRequest),
     /// Returns the status on the membership leader, after a quorum has confirmed its leadership.
     ReadMembership,
     /// The same, once the change is committed. It returns `null` if the membership has another index, so

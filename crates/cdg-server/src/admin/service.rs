@@ -12,6 +12,7 @@ use serde::Serialize;
 use super::membership::{change_membership, finish_upgrade, read_membership};
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
 use crate::TokenHash;
+use crate::archive::Archive;
 use crate::audit::{AuditAction, ReadRecorder, read_audit_page};
 use crate::authenticator::Authenticator;
 use crate::forwarding::{Hop, ProbeResponder};
@@ -31,6 +32,7 @@ pub(crate) struct AdminService {
     pub configured_token_hashes: Vec<TokenHash>,
     pub authenticator: Arc<Authenticator>,
     pub inbox: Arc<Inbox>,
+    pub archive: Arc<Archive>,
     pub audit: Arc<ReadRecorder>,
     pub index: Box<IndexService>,
     pub redaction: Arc<RedactionService>,
@@ -131,8 +133,12 @@ impl AdminService {
                 if request.start[..] < *tokens::FIRST_CLUSTER_KEY {
                     self.audit.record_read(identity, AuditAction::Backup, None);
                 }
+                if request.restore_id.is_some() {
+                    self.archive.record_backup_scan();
+                }
                 Ok(self.scan_shard(request).await?.encode())
             }
+            AdminRequest::ReadObject(request) => self.archive.read_stored_range(request).await,
             AdminRequest::CheckConfiguredToken { node_id, hash } if node_id == self.node_id => {
                 encode_json(self.configured_token_hashes.contains(&hash))
             }

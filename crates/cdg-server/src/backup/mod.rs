@@ -3,6 +3,7 @@
 //! ```text
 //! generations/NUMBER.json   a Manifest; written last, so an interrupted backup changes nothing
 //! pages/XX/DIGEST           a page, named by the BLAKE3 hash of its entries
+//! objects/XX/ID             an object of the bucket, still encrypted
 //! retention-1.toml          the last requested number of generations to keep
 //! ```
 //!
@@ -15,6 +16,7 @@
 //! It never holds an erasure without the deltas that were acknowledged before it.
 
 mod changes;
+mod objects;
 mod ownership;
 mod page;
 mod redactions;
@@ -28,9 +30,12 @@ use std::path::Path;
 
 use cdg_host::store::WriteBatch;
 use cdg_node::ShardId;
+use objects::ObjectFiles;
+pub(crate) use objects::reset_pointer_terms;
 use repository::{Manifest, Repository};
 pub use writer::{BackupReport, create_backup};
 
+use crate::archive::Bucket;
 use crate::{ClusterId, ServerError};
 
 /// One generation of a backup directory, opened for reading.
@@ -76,6 +81,16 @@ impl Backup {
 
     pub(crate) fn get_shard_count(&self) -> u32 {
         self.manifest.shards.len() as u32
+    }
+
+    pub(crate) fn count_objects(&self) -> usize {
+        let pages = self.manifest.shards.iter().flatten();
+        pages.map(|page| page.object_count).sum()
+    }
+
+    /// Stores the objects under the names that [`reset_pointer_terms`] gives their pointers.
+    pub(crate) fn upload_objects(&self, bucket: &Bucket) -> Result<(), ServerError> {
+        ObjectFiles::new(&self.repository).upload_objects(&self.manifest.shards, bucket)
     }
 
     /// Reads and verifies one page at a time.

@@ -87,6 +87,9 @@ pub(super) struct PageReference {
     pub digest: PageDigest,
     #[serde(default)]
     pub erased_blob_count: usize,
+    /// The number of pointers to archived objects.
+    #[serde(default, skip_serializing_if = "crate::config::is_default")]
+    pub object_count: usize,
 }
 
 /// Returns the index of the page that holds `key`.
@@ -419,7 +422,10 @@ fn parse_digest(text: impl AsRef<[u8]>) -> Option<[u8; 32]> {
 }
 
 /// Durably deletes the files that `is_unused` selects by name, and those of interrupted writes.
-fn delete_files(directory: &Path, is_unused: impl Fn(&str) -> bool) -> Result<(), ServerError> {
+pub(super) fn delete_files(
+    directory: &Path,
+    is_unused: impl Fn(&str) -> bool,
+) -> Result<(), ServerError> {
     let mut names = list_file_names(directory)?;
     names.retain(|name| name.starts_with(TEMPORARY_FILE_PREFIX) || is_unused(name));
     for path in names.iter().map(|name| directory.join(name)) {

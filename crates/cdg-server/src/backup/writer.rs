@@ -15,6 +15,7 @@ use cdg_wire::Version;
 use serde::Serialize;
 
 use super::changes::ShardChanges;
+use super::objects::{ObjectFiles, count_pointers};
 use super::ownership::{check_damaged_owner, check_owner};
 use super::redactions::add_late_redactions;
 use super::repository::{BackupSource, FeedInterval, PageReference, Repository};
@@ -68,11 +69,13 @@ pub struct BackupReport {
     pub unchanged_page_count: usize,
     /// The pages that the cluster has read. The change feed showed that the others are unchanged.
     pub scanned_page_count: usize,
+    /// The archived objects of the generation. `downloaded_bytes` includes the new ones.
+    pub object_count: usize,
     pub downloaded_bytes: usize,
     /// The kept generations that cannot be restored, because their manifest is damaged.
     #[serde(skip)]
     pub damaged_generations: Vec<u64>,
-    /// The kept generations that have an unreadable page, each with the error.
+    /// The kept generations that have an unreadable page or object, each with the error.
     #[serde(skip)]
     pub page_failures: Vec<(u64, ServerError)>,
 }
@@ -123,6 +126,11 @@ pub fn create_backup(
         status.shards.len(),
         verifies_all,
     )?;
+    let objects = ObjectFiles::new(&repository);
+    let object_copy =
+        objects.copy_objects(client, &copy.shards, report.generation, verifies_all)?;
+    report.object_count = object_copy.object_count;
+    report.downloaded_bytes += object_copy.downloaded_bytes;
     if identify_source(client)?.0 != source {
         let reason =
             "the cluster was replaced, restored or forced to recover during the backup; repeat it";
@@ -139,6 +147,9 @@ pub fn create_backup(
     let keep_count = resolve_keep_count(directory, keep_count, generation_count)?;
     report.damaged_generations = repository.prune_generations(keep_count)?;
     report.page_failures = repository.verify_older_generations(report.generation)?;
+    (report.page_failures).extend(objects.prune_objects(report.generation)?);
+    (report.page_failures).sort_by_key(|&(generation, _)| std::cmp::Reverse(generation));
+    (report.page_failures).dedup_by_key(|&mut (generation, _)| generation);
     Ok(report)
 }
 
@@ -401,6 +412,7 @@ impl ShardWriter<'_> {
             start_key,
             digest,
             erased_blob_count: erasures.count(),
+            object_count: count_pointers(&page),
         };
         if !page.operations.is_empty() {
             self.repository

@@ -48,10 +48,12 @@ pub(super) async fn export_metrics(
     let totals = [
         list_client_counters(&metrics, counters),
         list_node_counters(&metrics, counters),
+        list_archive_counters(counters),
     ];
     let gauges = [
         list_gauges(&metrics, &status, queued_event_count),
         list_index_gauges(counters),
+        list_archive_gauges(counters),
         list_certificate_gauges(counters),
     ];
     let families = (totals.into_iter().flatten().map(create_counter))
@@ -230,6 +232,62 @@ fn list_node_counters(metrics: &NodeMetrics, counters: &Counters) -> Vec<Sample>
             "disk_repairs_total",
             "Times that the whole data directory was quarantined",
             metrics.repair_count,
+        ),
+    ]
+}
+
+fn list_archive_counters(counters: &Counters) -> Vec<Sample> {
+    vec![
+        (
+            "archive_stored_objects_total",
+            "Objects that this node has stored and committed",
+            counters.archive_stored_objects.get_value(),
+        ),
+        (
+            "archive_stored_bytes_total",
+            "Size of the objects that this node has stored and committed",
+            counters.archive_stored_bytes.get_value(),
+        ),
+        (
+            "archive_reads_total",
+            "Read requests to object storage",
+            counters.archive_reads.get_value(),
+        ),
+        (
+            "archive_read_bytes_total",
+            "Bytes read from object storage",
+            counters.archive_read_bytes.get_value(),
+        ),
+        (
+            "archive_deleted_objects_total",
+            "Unreferenced objects that this node has deleted",
+            counters.archive_deleted_objects.get_value(),
+        ),
+        (
+            "archive_errors_total",
+            "Failed requests to object storage, and reads of damaged objects",
+            counters.archive_errors.get_value(),
+        ),
+    ]
+}
+
+fn list_archive_gauges(counters: &Counters) -> Vec<Sample> {
+    let inventory = *counters.archive_inventory.lock();
+    vec![
+        (
+            "archive_objects",
+            "Objects of the shards that this node led in its last pass",
+            inventory.object_count,
+        ),
+        (
+            "archive_bytes",
+            "Size of the chunks in those objects",
+            inventory.byte_count,
+        ),
+        (
+            "archive_missing_objects",
+            "Those of the objects that the bucket did not list",
+            inventory.missing_count,
         ),
     ]
 }

@@ -21,6 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep_until, timeout};
 
 use crate::WorkerCommandFactory;
+use crate::archive::limit_object_reads;
 use crate::config::{Config, MIB};
 use crate::counters::Counters;
 use crate::inbox::{Event, Inbox};
@@ -31,6 +32,8 @@ const INDEX_DIRECTORY: &str = "index";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RESTART_DELAY: Duration = Duration::from_secs(5);
 const WORKER_TIMEOUT: Duration = Duration::from_secs(600);
+/// Queries wait during a read. The worker repeats one that has failed, and then finds its segments in the cache.
+const OBJECT_READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// The node is busy for `BUSY_TIME` after a poll that finds this much change or download.
 const BUSY_THREAD_COUNT: usize = 32;
 const BUSY_BYTES: usize = MIB;
@@ -351,6 +354,7 @@ impl WorkerProcess {
             }
             (pages, unmigrated_threads)
         };
+        let read_pages = move || limit_object_reads(OBJECT_READ_TIMEOUT, read_pages);
         let (pages, unmigrated_threads) = tokio::task::spawn_blocking(read_pages).await?;
         for thread in unmigrated_threads {
             inbox.push_event(Event::Call(Box::new(move |node| {

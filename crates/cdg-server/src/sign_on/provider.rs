@@ -1,7 +1,6 @@
 //! The requests to the identity provider. They block, and `openidconnect` verifies every response.
 
 use std::error::Error;
-use std::sync::Arc;
 use std::time::Duration;
 
 use openidconnect::core::{
@@ -19,11 +18,11 @@ use openidconnect::{
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 use super::attempt::Attempt;
 use super::settings::{Claims, check_url};
 use super::{SignOnError, SignOnSettings};
+use crate::https::configure_agent;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each is requested unless the provider's list of scopes lacks it.
@@ -71,32 +70,17 @@ struct HttpClient(ureq::Agent);
 
 impl HttpClient {
     fn new(settings: &SignOnSettings) -> Result<Self, SignOnError> {
-        let roots = match &settings.ca_certificates {
-            Some(text) => CertificateDer::pem_slice_iter(text.as_bytes())
+        let parse_roots = |text: &String| {
+            CertificateDer::pem_slice_iter(text.as_bytes())
                 .collect::<Result<Vec<_>, _>>()
                 .ok()
                 .filter(|roots| !roots.is_empty())
                 .ok_or_else(|| {
                     SignOnError::Invalid("the CA file has no valid PEM certificate".into())
-                })?,
-            None => rustls_native_certs::load_native_certs().certs,
+                })
         };
-        let roots = roots
-            .iter()
-            .map(|root| Certificate::from_der(root).to_owned());
-        #[allow(
-            deprecated,
-            reason = "ring is the provider that builds with only a C compiler"
-        )]
-        let tls = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(rustls::crypto::ring::default_provider().into())
-            .root_certs(RootCerts::Specific(Arc::new(roots.collect())));
-        let config = ureq::Agent::config_builder()
-            .tls_config(tls.build())
-            .timeout_global(Some(REQUEST_TIMEOUT))
-            .http_status_as_error(false)
-            // A redirect could send the client secret elsewhere.
-            .max_redirects(0);
+        let roots = settings.ca_certificates.as_ref().map(parse_roots);
+        let config = configure_agent(roots.transpose()?).timeout_global(Some(REQUEST_TIMEOUT));
         Ok(Self(config.build().into()))
     }
 }

@@ -21,6 +21,7 @@ use super::tombstone::RangeTombstone;
 use crate::config::StorageConfig;
 use crate::error::{Damage, Result, StorageError};
 use crate::file::{Directory, FileName};
+use crate::key::ShardId;
 use crate::segment::{Layer, Segment};
 use crate::space::SpaceLevel;
 
@@ -83,6 +84,8 @@ pub(crate) struct Layout {
     pub(super) tombstones: Arc<Vec<RangeTombstone>>,
     /// The time until all tombstones are due.
     erasure_delay_ticks: u32,
+    /// The shards that may have a tombstone that is not due.
+    delayed_shards: BTreeSet<ShardId>,
     /// The input layers of each unfinished compaction, oldest first. The next layer is its output.
     compactions: Vec<Range<usize>>,
     /// Replaced segments that the durable manifest may still refer to.
@@ -127,6 +130,7 @@ impl Layout {
             next_segment_number: metadata.next_segment_number,
             tombstones: Arc::new(metadata.tombstones),
             erasure_delay_ticks: 0,
+            delayed_shards: BTreeSet::new(),
             compactions: Vec::new(),
             obsolete_segments: Vec::new(),
             is_changed: false,
@@ -185,10 +189,17 @@ impl Layout {
     }
 
     pub(super) fn add_tombstone(&mut self, tombstone: RangeTombstone) {
+        let (tombstones, shard) = (Arc::make_mut(&mut self.tombstones), tombstone.start.shard);
         if !tombstone.is_due {
             self.erasure_delay_ticks = ERASURE_DELAY_TICKS;
+            self.delayed_shards.insert(shard);
+        } else if self.delayed_shards.remove(&shard) {
+            // The deleted values may be copies of what is erased now.
+            for earlier in tombstones.iter_mut() {
+                earlier.is_due |= earlier.start.shard == shard;
+            }
         }
-        Arc::make_mut(&mut self.tombstones).push(tombstone);
+        tombstones.push(tombstone);
     }
 
     /// Returns the number of due range tombstones, and of replaced segments that still exist.

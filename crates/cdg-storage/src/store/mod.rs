@@ -73,6 +73,12 @@ impl SegmentStore {
         self.add_tombstone(KeyRange::new(shard, start, end), true);
     }
 
+    /// Deletes the keys in `start..end`. Their erasure only frees space, so it may wait for others, but not beyond
+    /// the next [`Self::erase_range`] in `shard`.
+    pub fn delete_range(&mut self, shard: ShardId, start: &[u8], end: &[u8]) {
+        self.add_tombstone(KeyRange::new(shard, start, Some(end)), false);
+    }
+
     /// Deletes all keys of `shard`. Their erasure only frees space, so it may wait for others.
     pub fn delete_shard(&mut self, shard: ShardId) {
         self.add_tombstone(KeyRange::new(shard, &[], None), false);

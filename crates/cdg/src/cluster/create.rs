@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
+use cdg_server::archive::ArchiveSettings;
 use cdg_server::backup::Backup;
 use cdg_server::provision::{
     ClusterDirectory, ClusterSpec, DEFAULT_SHARD_COUNT, InitialContent, NodeLocation, TlsMode,
@@ -32,6 +33,9 @@ pub struct RestoreArguments {
     /// so that existing tokens keep working
     #[arg(long, conflicts_with_all = ["plaintext", "supply_certificates"])]
     previous_dir: Option<PathBuf>,
+    /// The archive.toml of the bucket that gets the backup's archived objects [default: that of --previous-dir]
+    #[arg(long, value_name = "FILE")]
+    archive: Option<PathBuf>,
     /// Create a separate cluster for a test of the backup. It serves only clients that put "drill-"
     /// before their token
     #[arg(long)]
@@ -99,6 +103,7 @@ pub fn restore_cluster(arguments: RestoreArguments) -> Result<()> {
         .as_deref()
         .map(ClusterDirectory::open)
         .transpose()?;
+    let archive_settings = arguments.archive.as_deref().map(ArchiveSettings::load);
     let tls_mode = previous_directory.as_ref().map_or(
         arguments.layout.get_tls_mode(),
         ClusterDirectory::get_tls_mode,
@@ -109,6 +114,7 @@ pub fn restore_cluster(arguments: RestoreArguments) -> Result<()> {
         InitialContent::Restored {
             backup: backup.into(),
             previous_directory: previous_directory.map(Box::new),
+            archive_settings: archive_settings.transpose()?.map(Box::new),
             is_drill: arguments.drill,
         },
     )

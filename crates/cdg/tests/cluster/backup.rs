@@ -1,47 +1,18 @@
 //! `cdg backup` and `cdg cluster restore`.
 
-use std::path::Path;
 use std::process::Command;
 
 use cdg_client::{Replica, Store};
 use cdg_delta::{BlobId, FileMode};
-use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_command, run_json_command, wait_until};
+use cdg_testkit::{DEFAULT_TIMEOUT, run_command, wait_until};
 use serde_json::Value;
 
+pub use crate::backup_commands::{back_up_cluster, restore_cluster};
 use crate::failover::check_uploads_during;
 use crate::support::{
-    BINARY, Client, THREAD, create_command, create_token, download_messages, expect_command_error,
-    generate_text, open_cluster, start_cluster, start_tls_cluster, upload_message,
+    Client, THREAD, create_command, create_token, download_messages, expect_command_error,
+    generate_text, start_cluster, start_tls_cluster, upload_message,
 };
-
-pub fn back_up_cluster(cluster: &Cluster, directory: &Path) -> Value {
-    run_json_command(
-        create_command(&cluster.get_endpoint(), "backup --json --timeout 100s").arg(directory),
-    )
-    .unwrap()
-}
-
-pub fn restore_cluster(
-    lost_cluster: &Cluster,
-    backup_directory: &Path,
-    node_count: usize,
-) -> Cluster {
-    (0..3).for_each(|index| lost_cluster.wipe_node(index).unwrap());
-    let directory = lost_cluster.get_scratch_path("restored");
-    let mut command = Command::new(BINARY);
-    command
-        .args(["cluster", "restore", "--backup"])
-        .arg(backup_directory)
-        .arg("--output-dir")
-        .arg(&directory);
-    command
-        .arg("--previous-dir")
-        .arg(lost_cluster.get_data_directory());
-    // `cdg cluster up` moves the nodes to reserved ports before it starts them.
-    run_command(command.args((1..=node_count).map(|index| format!("--node=127.0.0.1:{index}0"))))
-        .unwrap();
-    open_cluster(&directory, node_count).unwrap()
-}
 
 #[test]
 fn restore_keeps_tokens_and_replicas_upload_what_the_backup_lacks() {

@@ -2,6 +2,7 @@
 
 mod audit;
 mod backup;
+mod backup_commands;
 mod backup_faults;
 mod bootstrap;
 mod caches;

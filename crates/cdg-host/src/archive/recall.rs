@@ -1,0 +1,87 @@
+//! A redaction *recalls* an object: it stores the chunks in the shard again, and then erases the pointer. That
+//! destroys the object's key, so the erasure waits for no write to the bucket. The range is archived again later.
+//!
+//! Invariant: a range of a redaction stays pending until no pointer overlaps its entry. So the next host
+//! finishes an interrupted recall.
+
+use cdg_delta::DecodeError;
+
+use super::pointer::{ObjectPointer, find_object_number};
+use super::reads::list_pointers;
+use crate::entry::{Content, Entry};
+use crate::keys::{ThreadKey, build_pointer_key};
+use crate::log_reader::LogReader;
+use crate::rewrite::LogWriter;
+use crate::store::{ReadError, WriteBatch};
+
+/// The recalls of one step of a redaction.
+pub(crate) struct Recalls {
+    remaining: Vec<ObjectPointer>,
+    recalled_numbers: Vec<u32>,
+}
+
+impl Recalls {
+    pub fn read(log: &mut LogReader<'_>) -> Result<Self, ReadError> {
+        Ok(Self {
+            remaining: list_pointers(log.reader, log.shard, &log.name)?,
+            recalled_numbers: Vec::new(),
+        })
+    }
+
+    /// Recalls the objects whose ranges overlap `entry`, with all pending ranges applied. Returns their size.
+    pub fn recall_objects(
+        &mut self,
+        log: &mut LogReader<'_>,
+        writer: &mut LogWriter,
+        entry: &Entry,
+    ) -> Result<usize, ReadError> {
+        let mut byte_count = 0;
+        let overlaps =
+            |pointer: &mut ObjectPointer| pointer.overlaps(entry.start.offset..entry.end.offset);
+        for pointer in self.remaining.extract_if(.., overlaps) {
+            recall_object(log, writer, &pointer)?;
+            self.recalled_numbers.push(pointer.get_number());
+            byte_count += pointer.byte_count;
+        }
+        match find_object_number(entry) {
+            Some(number) if !self.recalled_numbers.contains(&number) => {
+                Err(DecodeError::Invalid("an archived entry has no pointer").into())
+            }
+            _ => Ok(byte_count),
+        }
+    }
+}
+
+fn recall_object(
+    log: &mut LogReader<'_>,
+    writer: &mut LogWriter,
+    pointer: &ObjectPointer,
+) -> Result<(), ReadError> {
+    let (mut entries, range) = (Vec::new(), pointer.range);
+    log.scan_entries(range.start_offset, |entry| {
+        let has_more = entry.end.offset < range.end_offset;
+        if find_object_number(&entry) == Some(pointer.get_number()) {
+            entries.push(entry);
+        }
+        has_more
+    })?;
+    for mut entry in entries {
+        entry.chunk.content = Content::Inline(log.read_stored_chunk(&entry)?.as_bytes().clone());
+        let mut batch = WriteBatch::default();
+        if entry.ranges.len() > 1 {
+            batch.delete(ThreadKey::ActorOrder.build(&log.name, entry.end.offset));
+        }
+        match log.redact_entry(&entry)? {
+            Some(chunk) => writer.replace_chunk(log, entry, &chunk, batch)?,
+            None => writer.write_entry(entry, batch),
+        }
+    }
+    let mut batch = WriteBatch {
+        purge: true,
+        ..WriteBatch::default()
+    };
+    batch.delete(build_pointer_key(&log.name, pointer.get_number()));
+    writer.batches.push_back(batch);
+    writer.has_moved_chunks = true;
+    Ok(())
+}

@@ -1,0 +1,18 @@
+//! Object storage for the chunks of idle threads. [`cdg_host::archive`] has what the shards store.
+//!
+//! All requests run on a runtime of their own, so that neither clients nor peers wait for the bucket.
+
+mod bucket;
+mod format;
+mod http_client;
+mod passes;
+mod segment_cache;
+mod service;
+mod settings;
+
+pub(crate) use self::bucket::Bucket;
+pub(crate) use self::format::{get_stored_bytes, verify_object};
+pub(crate) use self::passes::run_passes;
+pub(crate) use self::service::{Archive, MAX_RANGE_BYTES, ObjectRequest, limit_object_reads};
+pub use self::settings::ArchiveSettings;
+pub(crate) use self::settings::SETTINGS_FILE;
