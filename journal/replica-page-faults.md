@@ -50,7 +50,15 @@ It gains nothing on hardware with cheap faults, or with an allocator that unmaps
 
 ## What stands in the way
 
-**CPU.** The changes above remove about a tenth. The rest is flat: every replica indexes 15M deltas, decompresses 125 MB of text and gathers it once. Halving that needs a replica
+**CPU.** Five simultaneous pairs of 4ecb8fc5 and 9ec8facf, paced, under a load of 100 to 140:
+
+| | Before | After |
+| --- | --- | --- |
+| CPU ms until rejoin, with the prefault | 1,330, 1,360, 1,310, 1,500, 1,550 | 1,380, 1,280, 1,130, 1,260, 1,420 |
+| Until the confirmation | 2,570, 2,350, 2,290, 2,520, 2,750 | 2,250, 2,110, 1,990, 2,250, 2,480 |
+| Peak MiB until then | 288, 294, 291, 292, 300 | 304, 350, 306, 310, 306 |
+
+So the changes remove about a tenth. The rest is flat: every replica indexes 15M deltas, decompresses 125 MB of text and gathers it once. Halving that needs a replica
 that reads without the whole history.
 
 **Memory.** The live heap peaks at 217 MiB, of which 120 are text. The resident peak is 80 to 110 higher, by the allocator's partly used pages, which huge pages fault in whole.
@@ -59,9 +67,9 @@ that reads without the whole history.
 | --- | --- |
 | Neither prefault nor longer delay | 283, 289 |
 | The delay alone | 302, 302 |
-| Both | 300 to 342, and 337 to 369 after a state hash |
+| Both | 300 to 350, and 337 to 369 after a state hash |
 | Both, with an unpaced download | 266, and 292 after a state hash |
-| Before these changes; the same without huge pages | 293 to 310, and 352 after a hash; 234 to 269 |
+| Before these changes; the same without huge pages | 288 to 310, and 352 after a hash; 234 to 269 |
 
 I chose time over the peak. `MIMALLOC_ALLOW_THP=0` and `MIMALLOC_PURGE_DELAY=1000` reverse that choice.
 
