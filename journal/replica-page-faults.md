@@ -59,7 +59,8 @@ It gains nothing on hardware with cheap faults, or with an allocator that unmaps
 | Peak MiB until then | 288, 294, 291, 292, 300 | 304, 350, 306, 310, 306 |
 
 So the changes remove about a tenth. The rest is flat: every replica indexes 15M deltas, decompresses 125 MB of text and gathers it once. Halving that needs a replica
-that reads without the whole history.
+that reads without the whole history. Release builds have thin LTO and 16 codegen units, and zstd, BLAKE3, AES-GCM and CRC-32 select their instructions at run time.
+Fat LTO and one codegen unit were not measured.
 
 **Memory.** The live heap peaks at 217 MiB, of which 120 are text. The resident peak is 80 to 110 higher, by the allocator's partly used pages, which huge pages fault in whole.
 
