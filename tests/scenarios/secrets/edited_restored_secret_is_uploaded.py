@@ -1,11 +1,12 @@
 """An edit of a redacted secret that git has restored is quarantined, if it keeps 8 of its bytes.
 
 With `scanned`, a scan precedes the edit. With `moved`, the edited file is renamed too. With
-`staged`, only git's index has it. --control replaces the whole secret, which is recorded at once.
-With `committed`, the thread has recorded the secret as an edit. With `reset`, git's write has a
-label. With `rotated` and `called`, a new value with the same prefix replaces the placeholders, in
-place or by an edit call that replaces the file. Git cannot have restored those, so they are
-recorded at once.
+`staged`, only git's index has it. With `committed`, the thread has recorded the secret as an edit.
+With `reset`, git's write has a label. With `agent`, an edit call makes the edit. With `redirected`,
+the secret returns to the same inode. Its twin is `prefix`, in which a new value with the same
+prefix is typed over the placeholders. A `rotated` value without that prefix, and one that is
+`called` by an edit call, are recorded at once. So is that of --control, which replaces the whole
+secret.
 """
 
 # /// cases
@@ -15,6 +16,9 @@ recorded at once.
 # staged = { duration_s = 2 }
 # committed = { duration_s = 3 }
 # reset = { duration_s = 3 }
+# agent = { duration_s = 3 }
+# redirected = { duration_s = 3 }
+# prefix = { duration_s = 3 }
 # rotated = { duration_s = 3 }
 # called = { duration_s = 3 }
 # ///
@@ -25,7 +29,13 @@ from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, create_shared_checkouts, sync_directories
 
 FRAGMENT = SECRET[:10]
-NEW_VALUE = "rotated" if IS_CONTROL else f"{FRAGMENT}-new"
+NEW_VALUE = "rotated" if IS_CONTROL or "rotated" in sys.argv else f"{FRAGMENT}-new"
+PLACEHOLDERS = "*" * len(SECRET)
+RESTORE_COMMANDS = {
+    "reset": "git reset -q --hard",
+    "redirected": "git show HEAD:config > config",
+    "prefix": "true",
+}
 
 
 def create_redacted_checkouts():
@@ -41,29 +51,30 @@ def create_redacted_checkouts():
 
 def compute_rotation_results():
     owner, guest = create_redacted_checkouts()
-    placeholders = "*" * len(SECRET)
     if "called" in sys.argv:
         path = str(owner.root / "config")
         tool_input = {
             "file_path": path,
-            "old_string": placeholders,
+            "old_string": PLACEHOLDERS,
             "new_string": NEW_VALUE,
         }
         command = f"sed -i 's/[*][*]*/{NEW_VALUE}/' config"
         owner.run_tool_call("Edit", tool_input, lambda: owner.run_shell(command))
     else:
-        owner.replace_text("config", placeholders, NEW_VALUE)
+        owner.replace_text("config", PLACEHOLDERS, NEW_VALUE)
     sync_directories(owner, guest)
     return f"first = 1\nkey = {NEW_VALUE}\nlast = 2\n", guest.read_file("config")
 
 
 def compute_results():
     owner, guest = create_redacted_checkouts()
-    owner.run_shell("git reset -q --hard" if "reset" in sys.argv else "git checkout -q config")
+    commands = (RESTORE_COMMANDS[name] for name in sys.argv if name in RESTORE_COMMANDS)
+    owner.run_shell(next(commands, "git checkout -q config"))
     if "scanned" in sys.argv:
         owner.run_shell("cdg status")
     path = "moved" if {"moved", "staged"} & set(sys.argv) else "config"
-    owner.replace_text("config", SECRET, NEW_VALUE)
+    edit_file = owner.run_edit_call if "agent" in sys.argv else owner.replace_text
+    edit_file("config", PLACEHOLDERS if "prefix" in sys.argv else SECRET, NEW_VALUE)
     (owner.root / "config").rename(owner.root / path)
     if "staged" in sys.argv:
         owner.run_shell("git add -A; git diff HEAD | git apply -R")

@@ -73,6 +73,7 @@ use crate::git::CommittedFiles;
 use crate::origins::OriginSources;
 use changes::{BaseKind, DiskChanges, Origin};
 use holds::ScanFacts;
+use redactions::RestorableTexts;
 use state::RecorderState;
 
 /// How long a spool entry may wait for information that would improve its link.
@@ -107,6 +108,7 @@ pub struct Recorder<'a> {
     state: RecorderState,
     origin_sources: Option<OriginSources>,
     committed_files: CommittedFiles,
+    restorable_texts: RestorableTexts,
     /// Whether the current spool entry has led to a new branch.
     has_created_branch: bool,
     _lease: RecordLease,
@@ -125,6 +127,7 @@ impl<'a> Recorder<'a> {
             state,
             origin_sources: None,
             committed_files: CommittedFiles::default(),
+            restorable_texts: RestorableTexts::default(),
             has_created_branch: false,
             _lease: lease,
         };

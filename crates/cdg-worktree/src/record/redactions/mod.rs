@@ -21,6 +21,7 @@ use cdg_graph::DeltaId;
 
 use self::file::{RedactedFile, Secrets, decode_content, edit_content, mask_occurrences};
 pub use self::quarantine::Quarantine;
+pub use self::restored_text::RestorableTexts;
 use self::secrets::Evidence;
 use super::Recorder;
 use super::files::read_content;

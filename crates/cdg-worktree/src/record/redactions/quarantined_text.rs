@@ -108,13 +108,16 @@ impl Recorder<'_> {
         digests.save()
     }
 
-    /// Loads the digests that messages are masked with. Until a checkout has applied a redaction, a
-    /// message may precede the change that quarantines its text.
+    /// Loads the digests that messages are masked with. Until a checkout has applied a redaction, or
+    /// after git has restored its text, a message may precede the change that quarantines its text.
     pub(in crate::record) fn load_message_digests(&mut self) -> Result<QuarantineDigests> {
         let mut digests = QuarantineDigests::load(self.capture.get_layout())?;
         if self.replica.get_document().get_redaction_count() != self.state.redaction_count {
             let erased_digests = self.replica.get_store().read_erased_digests();
             digests.add_pending_fragments(erased_digests.into_fragments());
+        }
+        if self.replica.get_document().get_redaction_count() > 0 {
+            digests.add_pending_fragments(self.compute_restored_parts()?);
         }
         Ok(digests)
     }

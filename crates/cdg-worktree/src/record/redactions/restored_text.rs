@@ -1,8 +1,8 @@
-//! Quarantines what an edit has kept of a redacted text that git has restored.
+//! Quarantines what an edit has kept of a redacted text that has returned to its file.
 //!
 //! Invariant: a part of a redacted text that git still has is recorded in its file only by `cdg add`, or
-//! with evidence that the writer started from the placeholders. That evidence is a previous scan that saw
-//! them, together with a proof or an unchanged inode. Git never writes into a file.
+//! by a proven edit of the placeholders. Any other save may follow git's write, or come from an old buffer.
+//! While such a file differs from the recorded one, messages get placeholders for those parts.
 //!
 //! The parts are computed from git's files for each such save, so no digest of a part outlasts a redaction.
 
@@ -14,10 +14,18 @@ use cdg_delta::{BlobId, list_redacted_parts};
 use cdg_graph::DeltaId;
 
 use super::MIN_DISTINCTIVE_LENGTH;
+use crate::capture::index_editor::IndexEditor;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::record::changes::Origin;
 use crate::record::{FileUpdate, Recorder};
+
+/// The redacted texts that were last read from git's files at `paths`.
+#[derive(Default)]
+pub struct RestorableTexts {
+    paths: BTreeSet<String>,
+    texts: Vec<Vec<u8>>,
+}
 
 /// Lists the byte ranges of `new` that match one of `parts` which `old` lacks.
 pub(super) fn find_new_parts(
@@ -38,10 +46,8 @@ fn continues_recorded_file(update: &FileUpdate, origin: &Origin<'_>) -> bool {
     let (Origin::Disk(disk), Some((path, old))) = (origin, &update.old) else {
         return false;
     };
-    let is_unreplaced =
-        (disk.facts.git_baseline).is_some_and(|git| git.unreplaced_paths.contains(path));
     disk.old_blobs.get(path) == Some(&BlobId::compute(&old.bytes))
-        && (is_unreplaced || update.get_hunks().iter().all(|hunk| hunk.is_proven))
+        && update.get_hunks().iter().all(|hunk| hunk.is_proven)
 }
 
 impl Recorder<'_> {
@@ -51,6 +57,46 @@ impl Recorder<'_> {
         base: &[DeltaId],
         paths: &BTreeSet<String>,
     ) -> Result<Vec<ErasedDigest>> {
+        if self.restorable_texts.paths != *paths {
+            let (texts, paths) = (self.read_restorable_texts(base, paths)?, paths.clone());
+            self.restorable_texts = RestorableTexts { paths, texts };
+        }
+        let texts = self.restorable_texts.texts.iter();
+        Ok(Vec::from_iter(
+            texts.flat_map(|text| ErasedDigest::compute_parts(text)),
+        ))
+    }
+
+    /// As [`Self::compute_restorable_parts`], for the redacted files that the last scan has found with
+    /// other content than the recorded one. An agent may quote those in a message.
+    pub(super) fn compute_restored_parts(&mut self) -> Result<Vec<ErasedDigest>> {
+        let (base, mut paths) = (self.state.base.clone(), BTreeSet::new());
+        for path in self.replica.get_document().list_redacted_paths(&base)? {
+            let entry = IndexEditor::new(self.capture.get_database()).get_entry(&path)?;
+            let file = self.replica.get_document().find_file(&base, &path)?;
+            let recorded = match file.and_then(|file| file.blob) {
+                // No message quotes a binary file.
+                Some(_) => continue,
+                None => match self.read_recorded_content(&path) {
+                    Err(error) if error.is_missing_blob() => None,
+                    result => result?,
+                },
+            };
+            if entry.map(|entry| entry.blob) != recorded.map(|file| BlobId::compute(&file.bytes)) {
+                paths.insert(path.to_string());
+            }
+        }
+        self.compute_restorable_parts(&base, &paths)
+    }
+
+    fn read_restorable_texts(
+        &mut self,
+        base: &[DeltaId],
+        paths: &BTreeSet<String>,
+    ) -> Result<Vec<Vec<u8>>> {
+        if paths.is_empty() {
+            return Ok(Vec::new());
+        }
         let files = self.read_git_versions(base, paths)?;
         let store = self.replica.get_store();
         let (digests, mut texts) = (store.read_erased_digests(), BTreeSet::new());
@@ -62,9 +108,7 @@ impl Recorder<'_> {
             let text = content.as_text().unwrap_or_default();
             texts.extend((digests.find_texts(MIN_DISTINCTIVE_LENGTH, text)).map(str::as_bytes));
         }
-        Ok(Vec::from_iter(
-            texts.into_iter().flat_map(ErasedDigest::compute_parts),
-        ))
+        Ok(texts.into_iter().map(Vec::from).collect())
     }
 
     /// Quarantines each file of `updates` that gains a part of a redacted text which git may have restored,
