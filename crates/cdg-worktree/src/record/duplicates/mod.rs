@@ -65,14 +65,17 @@ fn merge_sides(replica: &mut Replica, sides: [&[DeltaId]; 2]) -> Result<Frontier
     Ok(merged)
 }
 
-/// Returns whether the union of `sides` shows text or a file that a directory and its copy have both recorded.
-pub fn has_repeated_recordings(document: &mut Document, sides: [&[DeltaId]; 2]) -> Result<bool> {
+/// Returns whether [`remove_duplicates`] would delete text or a file from the union of `sides`.
+pub fn has_duplicates(document: &mut Document, sides: [&[DeltaId]; 2]) -> Result<bool> {
     let union = document.get_graph().reduce_frontier(&sides.concat());
     let mut keys = SourceKeys::default();
     let mut find_duplicate = || {
         for path in document.list_merged_paths(&union, sides)? {
             let file = MergedFile::read(document, &union, &path, sides)?;
-            if !(insertions::find_duplicates(document, &file, &mut keys)?.deletions).is_empty() {
+            let ranges = insertions::find_duplicates(document, &file, &mut keys)?;
+            if !ranges.deletions.is_empty()
+                || !moves::find_duplicates(document, &file, &ranges)?.is_empty()
+            {
                 return Ok(true);
             }
         }

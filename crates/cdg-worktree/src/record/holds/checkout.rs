@@ -13,7 +13,7 @@ use super::paths::ChangedPaths;
 use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
 use crate::error::Result;
-use crate::record::duplicates::{has_repeated_recordings, remove_duplicates};
+use crate::record::duplicates::{has_duplicates, remove_duplicates};
 use crate::record::state::{ShownHold, add_tips};
 use crate::record::{Recorder, read_content};
 use cdg_client::holds::{
@@ -188,8 +188,8 @@ impl Recorder<'_> {
         if !document.list_unmerged_git_changes(target, &tip)?.is_empty() {
             return Ok(());
         }
-        // The hold may delete one of two recordings of a line, of which `target` keeps the other.
-        let has_duplicates = has_repeated_recordings(document, [&tip, target])?;
+        // The hold may delete a line of which `target` has moved, or recorded, another copy.
+        let has_duplicates = has_duplicates(document, [&tip, target])?;
         let result = self.replica.use_branch(held_branch, |replica| {
             replica.write_batch(|transaction, _| {
                 (transaction.merge_branch(&branch)).map_err(|error| Some(error.into()))?;

@@ -358,6 +358,26 @@ fn a_line_keeps_its_prompt_if_it_is_swapped_out_of_a_held_file() {
 }
 
 #[test]
+fn a_held_deletion_wins_over_a_concurrent_move_of_its_line() {
+    let (_cluster, origin) = create_origin();
+    let line = "DISCOUNT = compute_discount(customer)\n";
+    for should_accept in [true, false] {
+        let checkouts = create_pair(&origin, &should_accept.to_string());
+        let [owner, guest] = &checkouts;
+        let (rest, moved_text) = ("1\n2\n3\n4\n5\n", format!("1\n2\n3\n4\n{line}5\n"));
+        owner.write_file("list.txt", format!("{line}{rest}"));
+        sync_all(&checkouts);
+        guest.write_file("list.txt", rest);
+        assert_eq!(guest.list_held_paths(), ["list.txt"]);
+        owner.write_file("list.txt", &moved_text);
+        sync_all(&checkouts);
+        let texts = [guest, owner].map(|checkout| checkout.read_file("list.txt"));
+        assert_eq!(texts, [rest, &moved_text]);
+        assert_hold(guest, owner, should_accept);
+    }
+}
+
+#[test]
 fn a_file_is_no_longer_blocked_after_a_reset_discards_its_update() {
     let (_cluster, origin) = create_origin();
     let [owner, guest] = create_pair(&origin, "blocked");
