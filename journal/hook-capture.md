@@ -111,3 +111,20 @@ On 10,000 small files, with an optimized debug build at a load of about 90; thre
 | The hook reserves its input buffer, for a 13 MB prompt: CPU (removed again) | 102, 121, 121 | 105, 105, 108 |
 
 In that hook, 59% of the samples are the kernel zeroing new pages.
+
+## A hook's time grew with the spool
+
+A trace of one closing `Edit` hook had shown 1,140 system calls, but it was taken with an empty spool. Each hook opened and locked the file of every unrecorded event,
+three times, to find those whose hooks had died. It now tests only the files that have no row. Its fsyncs also overlap: the event's run beside the scan, and the
+directories' beside the file's. Their number is unchanged.
+
+| Closing `Edit` hook after 700 events, 5,000 files; optimized builds, alternating, at a load of about 110 | Before | After |
+| --- | --- | --- |
+| System calls | 7,446; 7,514 | 1,196; 1,229 |
+| CPU in ms, medians of nine | 19.1, 18.1, 17.3 | 10.8, 8.6, 10.7 |
+
+With a short spool, the CPU profile is flat: 14% zeroes the allocator's huge pages, and about half of the system calls discover the layout, ten times over.
+
+The first `cdg blame` after 300 calls was profiled again, and not changed. It records 1,000 entries: 17% is their commits and 7% seals, 15% the origin index, 8% the deletion of
+event files and 6% reads of the databases' generations. One transaction of that index for the whole spool was rejected, because a killed command would then lose the origins of
+edits that it has committed.

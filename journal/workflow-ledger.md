@@ -282,7 +282,7 @@ The machine had a load of 60 to 165, so about 800 seeds ran, on five builds. **T
 | 16024 | Lost | A copy took a git change for present, although one of its unchanged files lacked it, and chose a base after that change |
 | 15017 | Left the branch | The owner's move of a filtered file was a discard before it had heard of its guests |
 | 15727 | Lost | The ledger ignored a hold whose first path was no text file |
-| 15680 | Not linked | It passed 11 runs on later builds, and is not diagnosed |
+| 15680 | Not linked | [A swap out of a held file](bugs/swapped_line_loses_prompt.md), found later |
 | 15751 | Resurrected | An error of the ledger, like 14046. A new fork showed a conflict that the watcher had downloaded but not yet written, and its edit resolved that. The ledger now reads a fork's conflicts too, and 6 of 6 runs pass. |
 | 17044 | Not linked | [A move beside a held change](bugs/shared_move_beside_hold_loses_prompt.md). With the fix, 6 of 6 runs pass. |
 | 17086 | Doubled | [Half of an edited rename is held](bugs/edited_rename_is_held_in_half.md), which is open, so this seed **still fails** |
@@ -305,3 +305,22 @@ A model that wrote none of these changes read them.
 An owner's own deletions before its first download after a guest joined were run in 28 variants. Deleting a part of a block or committed text, editing a line and renaming
 reached the guest. Removing a whole uncommitted block or file gave a hold after `cdg sync`, a hook or a watcher, and made the guest leave after `cdg status`.
 A reader's git checkout leaves at each such removal. The guest is told how to return, and the owner is told nothing.
+
+## Seeds from 20000
+
+`CDG_TEST_BINARY` now lets the test drive an optimized build. That saves little: of a seed's 4.7 s of CPU under `perf`, 58% is the kernel's, and no function has over 5%.
+It starts about 450 processes, and `cdg --version` alone took 3.6 ms. On a machine with a load of 60 to 175 the test got about two cores, and finished one seed in two seconds.
+**The target of 10,000 clean seeds on one build is not met.** It needs about 10 core-hours, or 20 minutes on 32 idle cores.
+
+| Seeds from | Build | Git | Finished | Failed |
+| --- | --- | --- | --- | --- |
+| 20000 | 314628cb | 2.39 | 915 | 0 |
+| 22000 | With notices, withdrawals and the fix of 15680 | 2.47 | 354 | 1 |
+| 24000 | a73546db | 2.47 | 502 | 2 |
+| 26000 | With the fix of 24055 | 2.47 | 135 | 0 |
+
+| Seed | Failure | Cause |
+| --- | --- | --- |
+| 22030 | Resurrected | An error of the ledger. After an autostash, a copy's hold repeated a received deletion, and the user dropped that hold. A dropped deletion may now also return once on the disk of its own hold. |
+| 24055 | Resurrected | [A move undid a held deletion](bugs/move_undoes_held_deletion.md) |
+| 24466 | Doubled | [Two recordings of a new file, in a conflict](bugs/copied_file_is_doubled_in_conflict.md), which is open |
