@@ -16,8 +16,8 @@ use crate::{Document, MAIN_BRANCH, Result, Source};
 
 /// Replaying this much inserted text costs about as much as replaying one more delta.
 const BYTES_PER_REPLAY_UNIT: usize = 256;
-/// Each read checks the runs whose merge is deferred, so after this many reads they are merged.
-const MAX_DEFERRAL_COUNT: u32 = 32;
+/// Each read checks the runs whose merge is deferred. This many checks cost about as much as that merge.
+const MAX_DEFERRAL_COUNT: u32 = 256;
 /// A run costs as much as this many keystrokes in a step of [`Document::prepare_merges`].
 const RUN_COST: u64 = 64;
 /// One step takes about 3 ms, so that it delays no local edit for long.
@@ -243,14 +243,17 @@ impl<S: Source> Document<S> {
                 self.prepare_tree() || !self.is_head_view_expected() && self.resolve_next_file()
             );
         }
-        self.weaves.is_tree_stale = true;
         self.next_unprepared_run = end;
         // The base text may not have arrived yet. The read that needs the file reports any error.
         let snapshot_names = self.list_snapshot_names(files.len());
         let weaves = files
             .into_iter()
             .filter_map(|(file, splice)| self.take_edited_weave(file, splice, &snapshot_names));
-        let mut weaves = Vec::from_iter(weaves);
+        // The last read of these left runs out, and the next would have to merge all that are queued.
+        let (skipped, mut weaves): (Vec<_>, Vec<_>) =
+            weaves.partition(|cached| cached.deferral_count > 0);
+        self.weaves.is_tree_stale = skipped.is_empty();
+        (skipped.into_iter()).for_each(|cached| self.insert_weave(cached));
         self.queue_prepared_runs(&mut weaves, end)?;
         // A view needs only queued runs, and resolving them in rounds costs more time and memory than once.
         let has_view = self.is_head_view_expected();

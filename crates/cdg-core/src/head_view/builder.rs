@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use bytes::Bytes;
 use cdg_delta::{Chunk, FileBodies, FileId, Operation, SeriesTable};
-use cdg_graph::{Clock, DeltaId};
+use cdg_graph::{Clock, DeltaId, Frontier};
 use cdg_text::{MAX_CONTENT_LENGTH, SpliceRun, ViewEncoder};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -35,11 +35,13 @@ struct FileMerger {
 }
 
 impl FileMerger {
-    fn queue_pending_runs(&mut self, index: &Index) -> Result<()> {
+    /// Queues the runs of the version `clock`. Those of other branches would only slow every merge.
+    fn queue_pending_runs(&mut self, index: &Index, clock: Clock) -> Result<()> {
         let Some(encoder) = &mut self.encoder else {
             return Ok(());
         };
-        for run in std::mem::take(&mut self.pending_runs) {
+        let is_included = |run: &mut SpliceRun| index.graph.includes(clock, run.id);
+        for run in self.pending_runs.extract_if(.., is_included) {
             let free_count = MAX_CONTENT_LENGTH - encoder.get_weave().get_character_count();
             self.is_too_long |= run.body.get_byte_count() > free_count as usize;
             match index.revivals.get(&run.id) {
@@ -88,6 +90,8 @@ pub struct HeadViewBuilder<S> {
     document: Document<S>,
     files: FxHashMap<FileId, FileMerger>,
     min_splice_count: u64,
+    /// The last head of `main` whose runs were queued.
+    queued_head: Frontier,
 }
 
 impl<S: Source + Send> HeadViewBuilder<S> {
@@ -106,6 +110,7 @@ impl<S: Source + Send> HeadViewBuilder<S> {
             document: Document::new(source, options),
             files: FxHashMap::default(),
             min_splice_count,
+            queued_head: Frontier::default(),
         }
     }
 
@@ -121,10 +126,21 @@ impl<S: Source + Send> HeadViewBuilder<S> {
             decoded = result.and(next)?;
         }
         self.create_encoders()?;
+        match self.document.get_head(MAIN_BRANCH) {
+            Ok(head) if head != self.queued_head => {
+                let clock = self.document.get_clock(&head)?;
+                self.queued_head = head;
+                self.queue_version(clock)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn queue_version(&mut self, clock: Clock) -> Result<()> {
         self.map_files(
             |merger| !merger.pending_runs.is_empty(),
             |index, _, merger| {
-                merger.queue_pending_runs(index)?;
+                merger.queue_pending_runs(index, clock)?;
                 merger.is_resolvable = (merger.encoder.as_mut())
                     .is_some_and(|encoder| encoder.get_weave().prepare_merge());
                 Ok(())
@@ -239,6 +255,7 @@ impl<S: Source + Send> HeadViewBuilder<S> {
         }) else {
             return Ok(None);
         };
+        self.queue_version(clock)?;
         let min_splice_count = self.min_splice_count;
         let encode_view = |index: &Index, file, merger: &mut FileMerger| {
             let (splice_count, digest) = summarize_splices(index, file, clock);

@@ -13,6 +13,7 @@ mod provenance;
 mod random_merges;
 mod redaction;
 mod revivals;
+mod side_branches;
 mod snapshots;
 mod transcript;
 mod view_waits;
