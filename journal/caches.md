@@ -109,6 +109,7 @@ A model that did not write the caches reviewed these changes.
 | Change | Verdict |
 | --- | --- |
 | Two process tests repeated an attempt for up to 120 s, until the bytes took the expected path | Weaker than before: a path that is usually wrong passed, and the number of attempts depended on the load. They now get five attempts, and print each miss. Downloads are checked in every attempt, and the simulator's `nodes_send_about_one_copy` checks the path without retries. |
+| Those retries were then removed | The one failure, at a load of 150, was never reproduced: 30 runs of both tests at that load, 12 of them confined to one core, took the expected path at once. The likely cause is a change of host, which forgets the caches' blocks. So the two tests run on one node, with the same bounds, and a third checks relayed TLS sessions with one cache, which needs no such knowledge. A cache that stalls for 0.6 s would still fail them. |
 | The slow-host test allows five copies | Accepted. The bound of three was never committed. The run is deterministic and sends 3.7 copies; a copy for each cache would be ten. |
 | The seeds test no longer counts `failed_cache_peers` | Accepted, because 3 hits in 300 seeds can vanish with any change of timing. But no simulated test then required that a faulty peer is detected, so the faulty storms now assert that. |
 | Type annotations in `disk_space.rs` | The assertions are unchanged. |

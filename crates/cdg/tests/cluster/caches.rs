@@ -16,7 +16,6 @@ const MESSAGE_COUNT: usize = 4;
 /// A message compresses to half of this, which is more than one block.
 const MESSAGE_BYTES: usize = 3 << 20;
 const LOG_BYTES: u64 = (MESSAGE_COUNT * MESSAGE_BYTES / 2) as u64;
-const MAX_ATTEMPT_COUNT: u32 = 5;
 const SECRET: &str = "sk-live-0123456789abcdef";
 
 /// Fills the thread with a log that is large enough for a cache. Returns its messages.
@@ -72,44 +71,51 @@ fn start_relay(target: String, filter: impl Fn(&mut [u8]) + Send + Sync + 'stati
     address
 }
 
-/// Repeats `run_attempt` until its bytes have taken the expected path, up to [`MAX_ATTEMPT_COUNT`] times. On an
-/// overloaded machine, a timeout or an election may send them another way. Every attempt checks its downloads.
-#[track_caller]
-fn expect_path(description: &str, mut run_attempt: impl FnMut() -> bool) {
-    for attempt in 1..=MAX_ATTEMPT_COUNT {
-        if run_attempt() {
-            return;
-        }
-        eprintln!("attempt {attempt} took another path; expected: {description}");
-    }
-    panic!("all {MAX_ATTEMPT_COUNT} attempts took another path; expected: {description}");
+/// Only the thread's host knows which cache has a block, so a test of that must exclude elections.
+fn start_single_node() -> Cluster {
+    Cluster::start(BINARY, 1).unwrap()
 }
 
 #[test]
-fn one_copy_leaves_the_nodes_for_all_replicas_of_two_caches() {
-    expect_path("the caches share one copy", shares_one_copy);
-}
-
-fn shares_one_copy() -> bool {
-    let cluster = start_tls_cluster();
+fn one_copy_leaves_the_node_for_all_replicas_of_two_caches() {
+    let cluster = start_single_node();
     let (messages, caches) = (upload_log(&cluster), [start_cache(), start_cache()]);
     // The host forgets the caches of a thread that it unloads.
     let mut listener = Client::start(&use_cache(&cluster, &caches[0].get_address()), THREAD);
     listener.call("connect", serde_json::json!({}));
     listener.sync_thread().unwrap();
+    for cache in [&caches[0], &caches[1], &caches[1]] {
+        expect_messages(&use_cache(&cluster, &cache.get_address()), &messages);
+    }
+    let get_metric = |index: usize, name| caches[index].get_metric(name).unwrap();
+    let filled_bytes = [0, 1].map(|index| get_metric(index, "from_replicas_bytes_total"));
+    assert!(
+        filled_bytes[0] + filled_bytes[1] < LOG_BYTES * 3 / 2,
+        "{filled_bytes:?}"
+    );
+    assert!(filled_bytes[0] > LOG_BYTES / 2, "{filled_bytes:?}");
+    assert!(get_metric(1, "from_peers_bytes_total") > LOG_BYTES / 2);
+    assert!(get_metric(1, "to_replicas_bytes_total") > LOG_BYTES);
+}
+
+#[test]
+fn replicas_behind_any_node_share_the_blocks_of_their_cache() {
+    let cluster = start_tls_cluster();
+    let (messages, cache) = (upload_log(&cluster), start_cache());
     // Each node is the only entry point of one replica, so that two sessions are relayed.
-    for (index, cache) in [&caches[0], &caches[1], &caches[1]].into_iter().enumerate() {
+    for index in 0..cluster.get_node_count() {
         let mut endpoint = use_cache(&cluster, &cache.get_address());
         endpoint.addresses = vec![endpoint.addresses.remove(index)];
+        let sent_bytes = cache.get_metric("to_replicas_bytes_total").unwrap();
         expect_messages(&endpoint, &messages);
+        let new_bytes = cache.get_metric("to_replicas_bytes_total").unwrap() - sent_bytes;
+        // The first replica fills the cache.
+        assert!(
+            index == 0 || new_bytes > LOG_BYTES / 2,
+            "node {index}: {new_bytes}"
+        );
     }
-    let filled_bytes = caches
-        .iter()
-        .map(|cache| cache.get_metric("from_replicas_bytes_total").unwrap());
-    filled_bytes.sum::<u64>() < LOG_BYTES * 3 / 2
-        && caches[0].get_metric("from_replicas_bytes_total").unwrap() > LOG_BYTES / 2
-        && caches[1].get_metric("from_peers_bytes_total").unwrap() > LOG_BYTES / 2
-        && caches[1].get_metric("to_replicas_bytes_total").unwrap() > LOG_BYTES
+    assert!(cache.get_metric("from_replicas_bytes_total").unwrap() < LOG_BYTES * 3 / 2);
 }
 
 #[test]
@@ -183,19 +189,17 @@ fn warm_cache_bypasses_no_role_redaction_or_deletion() {
 
 #[test]
 fn dead_paused_or_corrupting_cache_changes_no_download() {
-    let cluster = start_cluster();
+    let cluster = start_single_node();
     let messages = upload_log(&cluster);
     for signal in [Signal::Kill, Signal::Stop] {
-        expect_path("a cache meets its faulty peer", || {
-            // The second cache is told to get its blocks from the first.
-            let [faulty, healthy] = [start_cache(), start_cache()];
-            expect_messages(&use_cache(&cluster, &faulty.get_address()), &messages);
-            faulty.send_signal(signal);
-            for cache in [&faulty, &healthy] {
-                expect_messages(&use_cache(&cluster, &cache.get_address()), &messages);
-            }
-            healthy.get_metric("failed_peers_total").unwrap() > 0
-        });
+        // The second cache is told to get its blocks from the first.
+        let [faulty, healthy] = [start_cache(), start_cache()];
+        expect_messages(&use_cache(&cluster, &faulty.get_address()), &messages);
+        faulty.send_signal(signal);
+        for cache in [&faulty, &healthy] {
+            expect_messages(&use_cache(&cluster, &cache.get_address()), &messages);
+        }
+        assert!(healthy.get_metric("failed_peers_total").unwrap() > 0);
     }
 
     let cache = start_cache();
