@@ -60,6 +60,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Round trips and slow links](slow-links.md)
 - [Acknowledgements in the storm](storm-acknowledgements.md)
 - [One admission controller and one download scheduler](storm-admission.md)
+- [What ready replicas do to the rest of a storm](ready-replicas.md)
 - [Storm downloads: who sends, and how much at once](storm-downloads.md)
 - [What a storm's merge costs one replica](storm-merge-cost.md)
 - [Storm pacing: other threads' latency](storm-pacing.md)

@@ -23,7 +23,7 @@ In the `mixed` storm each of 300 replicas spent about 4 s of its one core before
 | Which files | Those with 256 splices: 200 of 16,200 | All. The others have one writer, and their time is decoding, which a view does not save |
 | How a merger gets the log | From its node's storage | As a client, like the viewer's worker. It would queue behind the 300 downloads that it is meant to precede. Not built |
 | Which version | The head, and on request the version that a replica reads | Only the head. While the thread grows, two nodes never have the same head, and every large file has concurrent splices beyond any earlier view |
-| Waiting for a view | Never. A read takes the largest files last, and looks for the view before each | A timeout, which can only lose against the own merge |
+| Waiting for a view | At first never; now for about the time of the own merge ([below](#making-views-arrive-in-time)) | |
 | Where the confirming merge runs | In steps on the replica's thread | On another thread with a second document: it repeats the index and the decoding, and doubles the memory. Not built |
 | Working directories | No views | Files on disk outlive a crash, and the next scan would publish a wrong view as the user's edit. A checkout also merges every concurrent file at once, to list conflicts, so it would end no sooner |
 
@@ -89,6 +89,39 @@ Views took about 1 s of CPU from the median replica's path to ready, and left th
 - For the same reason the confirming merge delayed rejoin: the median replica used 0.8 s of CPU between ready and the last transcript, against 0.2 to 0.3 without views. It now waits for transcripts that will arrive within
   2.5 s, which makes the confirmation later. Neither this nor the first change was measured by itself.
 
+## Making views arrive in time
+
+In three of six full-size runs the view missed most replicas, and on one machine with `typing` it made the storm slower ([storm-time.md](storm-time.md)).
+
+**The cause was one follower.** I first blamed `nice` 10, but the followers were 60 to 75% idle. Their timelines showed one merger finishing about 0.5 s after the last upload, and the other
+1.7 to 4.1 s after it: a commit needs only one follower, and the other's log was that far behind. The view needed both.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Which nodes merge (fb4fa31f) | All three; a replica asks them concurrently and takes any two that agree. The host and one follower always have the committed log | Starting the host's merger only once a follower lags: from a cold start it needs about 4 CPU s there, and a lag can begin late. Not built |
+| Priority | `nice` 10 only on the host; three quarters of the cores | `nice` 10 everywhere starves the mergers on a machine that they share with replicas |
+| A view that is still missing at the large files | Wait for 3 µs an unmerged edit, at most 3 s. The core stores transcripts meanwhile | Never waiting: the replica had skipped its preparation, so it paid more than without views |
+| The 10 s until a forced confirmation | From the end of the read | From the refresh before it, which a starved read can outlast |
+| When the confirmation runs (f05c70da) | For 6 s it waits for transcripts, and pauses after a step that got under half a core | Running whenever transcripts arrive at under 20 MB/s (fb4fa31f). It used their stalls, but a step takes up to 0.5 s, and the median replica still spent 0.5 to 1.1 s of CPU between ready and rejoin, where storing needs 0.4 |
+| Other branches | A merger queues only the runs of `main` and of requested versions. A replica does not prepare a file whose last read left runs out, and merges those after 256 reads, not 32 | Merging all runs. With arrivals over a minute, 300 replicas type on 300 branches of one file, and each merge switches it between all those versions. No view was in time after 34 s, and a replica used up to 13 s of CPU |
+
+The first four landed together, and were not measured apart. At 648312a6 **the view reached all 300 replicas in each of seven full-size runs**, one with a killed host and one with a paused
+follower. All three mergers had it within 0.35 s of the last acknowledgement in the two runs that I examined. The median replica was ready 1.0 to 1.3 s after its files parts in the healthy cached runs,
+against about 2 to 2.5 s in the earlier runs without a view, on other machines.
+
+**`typing` on one 32-core machine**, 4ecb8fc5 without LTO, alternating. The machine was not quiet: its cores waited for the hypervisor for the times in the last row.
+
+| | Without views | With |
+| --- | --- | --- |
+| Rejoin, p99, s | 25.5, 25.3, 14.1 | 25.1, 16.4, 17.8 |
+| Rejoin, median | 21.1, 22.2, 12.2 | 17.7, 12.1, 13.9 |
+| Median CPU until ready; until confirmed | 1.83, 1.18, 0.93 | 1.07, 0.79, 0.76; 1.82, 1.50, 1.36 |
+| Median peak MiB | 153, 151, 156 | 200, 205, 203 |
+| Waiting for the hypervisor, core-seconds | 376, 653, 17 | 694, 150, 111 |
+
+Every replica had the view, and views now save CPU until ready, where they had added 0.7 s. The wall times show no difference that the noise does not cover. The quietest run was without views and the
+fastest, and with views the last replicas shared the cores with the confirmations of the first. That is why the confirmation now pauses; the pause was not measured. Views still cost 50 MiB and about 45% more CPU in all here.
+
 ## What stands in the way
 
 - A replica still indexes and decodes all 15M deltas before it reads: about 0.65 s here, and more than twice that on the storm's machines. The files parts arrive 2.5 to 2.9 s after the start.
@@ -97,4 +130,4 @@ Views took about 1 s of CPU from the median replica's path to ready, and left th
 - Queued runs and decoded views stay in memory until the merge: 48 bytes a run and 20 a span, about 35 MiB together.
 - The merger keeps the decoded chunks of small files, in case they grow, and copies text that it never reads. That is about a third of its memory, by the sizes of the columns.
 - A step of the confirmation merges one whole file. The largest has 23% of the view, and a request waits behind it.
-- Mergers run at `nice` 10, so a node whose cores are all busy delivers its view late or never. The replicas then merge as they would without views.
+- A merger builds one version at a time, and each needs a merge of the largest file on one thread. Replicas that arrive faster than that wait, and then merge by themselves.
