@@ -21,6 +21,8 @@ const CHECK_INTERVAL_MS: u64 = 1000;
 /// A failover loses at most this much of a policy's clock.
 const MAX_SAVE_INTERVAL_MS: u64 = 3_600_000;
 const MAX_SWEEP_COUNT: usize = 4;
+/// Limits a node to 100 deletions a second. Each leaves range tombstones that slow every read of its shard.
+const DELETION_INTERVAL_MS: u64 = 10;
 /// A thread that is not loaded by then waits for the next sweep.
 const LOAD_TIMEOUT_MS: u64 = 10_000;
 const RETRY_DELAY_MS: u32 = 100;
@@ -68,6 +70,8 @@ struct ShardState {
 pub(crate) struct Sweeper {
     shards: BTreeMap<ShardId, ShardState>,
     last_job_id: u64,
+    /// No sweep reads its next page before this time.
+    next_page_ms: u64,
     jobs: Vec<Job<RetentionJobOutput>>,
 }
 
@@ -344,7 +348,7 @@ impl Sweeper {
                     shard,
                     &policy.user.into(),
                 );
-            } else if state.pending_write_count == 0 {
+            } else if state.pending_write_count == 0 && self.next_page_ms <= context.now_ms {
                 let (project, after) =
                     (sweep.project.clone(), sweep.next.take().unwrap_or_default());
                 (state.job_id, self.last_job_id) = (Some(job_id), job_id);
@@ -393,6 +397,8 @@ impl Sweeper {
                 state.policies = Some(hosted.collect());
             }
             Ok(JobResult::Page(page)) => {
+                self.next_page_ms = self.next_page_ms.max(now_ms)
+                    + page.expired_threads.len() as u64 * DELETION_INTERVAL_MS;
                 let sweep = state
                     .sweep
                     .as_mut()

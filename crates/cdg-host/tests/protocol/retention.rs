@@ -168,6 +168,26 @@ fn a_restore_suspends_the_policy_until_it_is_set_again() {
 }
 
 #[test]
+fn a_backlog_of_many_pages_is_deleted_at_a_limited_rate() {
+    let mut world = create_world();
+    let threads = Vec::from_iter((0..400).map(|index| format!("project/{index}")));
+    for thread in &threads {
+        upload_message(&mut world, thread, WRITER_TOKEN).unwrap();
+    }
+    assert!(change_policy(&mut world, Some(PERIOD_MS), 0));
+    let count_deleted = |world: &World| {
+        threads
+            .iter()
+            .filter(|thread| is_deleted(world, thread))
+            .count()
+    };
+    world.wait_until(|world| count_deleted(world) > 0);
+    world.advance_time(1000);
+    assert!(count_deleted(&world) <= 100 + 2 * 64);
+    world.wait_until(|world| count_deleted(world) == threads.len());
+}
+
+#[test]
 fn a_session_postpones_the_deletion() {
     let mut world = create_world();
     upload_message(&mut world, THREAD, WRITER_TOKEN).unwrap();
