@@ -306,10 +306,8 @@ impl Attribute {
 
 /// Each prompt toggles one attribute, so every second write has an equal value. The model is a stack
 /// of the writes that no revert has undone: only its top may be reverted, and that must succeed.
-#[test]
-fn random_reverts_undo_only_the_last_write_of_a_value() {
-    use Attribute::*;
-    for (seed, attribute) in (0..10).zip([Line, Mode, Path, Existence, Blob].into_iter().cycle()) {
+fn check_random_reverts(attribute: Attribute) {
+    for seed in [attribute as u64, attribute as u64 + 5] {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let checkout = Checkout::create_repository();
         checkout.run_shell(
@@ -353,6 +351,31 @@ fn random_reverts_undo_only_the_last_write_of_a_value() {
         }
         assert_eq!(checkout.run_git("status --short"), "", "seed {seed}");
     }
+}
+
+#[test]
+fn random_reverts_undo_only_the_last_write_of_a_line() {
+    check_random_reverts(Attribute::Line);
+}
+
+#[test]
+fn random_reverts_undo_only_the_last_write_of_a_mode() {
+    check_random_reverts(Attribute::Mode);
+}
+
+#[test]
+fn random_reverts_undo_only_the_last_write_of_a_path() {
+    check_random_reverts(Attribute::Path);
+}
+
+#[test]
+fn random_reverts_undo_only_the_last_write_of_a_removal() {
+    check_random_reverts(Attribute::Existence);
+}
+
+#[test]
+fn random_reverts_undo_only_the_last_write_of_a_blob() {
+    check_random_reverts(Attribute::Blob);
 }
 
 #[test]
