@@ -104,14 +104,31 @@ One run on three nodes, with the real binary of 9555b9f6 and 10 new messages in 
 The index uses the same two checks. `a_leader_without_marks_invalidates_the_earlier_feed_cursors` covers its cursor. After a rollback of a sole node to the old binary, a search
 found every prompt, but it also did without the fix, so no run has shown an omission in the index.
 
+## Large threads
+
+During 90 s of 60,000 deltas/s, a twentieth of the peak, a rebuild beside it fell from 4,000 to 400 threads/s. The hottest threads became due after that load: the worker then finished 43 in four
+minutes, its heap reached 897 MiB, and a new prompt was not searchable within 70 s. The first samples had suggested that small threads stay fresh because they come first. They did not,
+since a running extraction is never interrupted.
+
+The guess was that the memory needs an incremental extraction. A profile of the slowest thread instead had 95% in `list_line_shortenings`, which collected every character that a file had
+ever had, for each version, and looked up the origin of each one. The runs below index the result of `cdg-bench fleet --threads 200 --uploads-per-second 5000 --duration-s 60`, once each, at a load of 100 to 200.
+The heap is `RssAnon`, sampled twice a second.
+
+| Change | Peak heap; with mapped files | CPU time |
+| --- | --- | --- |
+| Before, in a release build, during and after the load | At least 531; 955 MiB. The worker then exited once, probably at its memory limit | Over 320 s, and not finished |
+| Shortenings in a window of 65,536 characters, with one lookup for each insertion; 64 MiB instead of 256 for a thread's chunks; a second indexing thread. Dev profile | 604; 700 MiB | 175 s |
+| Also each file version encoded as soon as it is read | 471; 568 MiB | 156 s |
+
+The changes of the second row were not measured apart. The second indexing thread takes the threads of 16,384 deltas or more. With it, a new prompt of a small thread was searchable after
+2.6 to 14.9 s in 20 samples, during that load and for three minutes after it. A large thread is now due after at most 45 s instead of 10 minutes, and their lane limits the cost.
+Under load the worker can therefore use one core instead of half; the effect on upload latency was not measured.
+
 ## What stands in the way
 
-- **Large threads miss both targets.** Each pass extracts a whole thread on one core. During 90 s of 60,000 deltas/s, a twentieth of the peak, the rebuild beside it fell from
-  4,000 to 400 threads/s. The hottest threads became due after that load: the worker then finished 43 in four minutes and only one in the last, its heap reached 897 MiB, and a new prompt
-  was not searchable within 70 s. The profile had 44% in `RunTable::find_record` and `Graph::locate_delta`, beside the tracing of line deletions. The first samples, taken before those threads
-  were due, had suggested that small threads stay fresh because they come first. They do not, since a running extraction is never interrupted. Large threads need their own indexing
-  thread for the lag, and an incremental extraction for the memory.
+- **Large threads miss the lag target.** Each pass still extracts a whole thread, and reads up to 64 versions of each file, each in time that follows all characters that the
+  file has ever had. The slowest single thread took about 40 s of CPU time, so a new prompt in it can be late, and so can one in any large thread behind it. That needs an extraction that
+  keeps the records of earlier versions. The peak load was not run.
 - **A rebuild** takes 0.3 ms of CPU time for each small thread, and reads every catalog once before a shard answers.
 - **An erasure** rewrites every index segment that has any replaced record.
 - **A backup** still parses each kept manifest and lists all page files, and verifies a thirtieth of the pages.
-- **Not built:** object storage, redaction without a scan of every thread, and usage and retention.

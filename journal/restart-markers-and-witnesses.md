@@ -91,7 +91,12 @@ entries of an epoch that has not committed a set, since that epoch has served no
 | Case, with the check of electability | Campaigns | States | Result |
 | --- | --- | --- | --- |
 | `force-demoted`, now with a reboot; `force-witness` | 1 | 69,853,868; 23,120,218 | Complete |
+| `force-demoted` | 2 | 100,000,000 | Stopped at the limit, without a violation |
 | `force-demoted`, `force-witness`, `force-move` | 4 | 15,000,000 random steps each | No violation |
+
+With the final rules, the simulator passed 3,000 seeds from 150946112721962. The fault harness passed six runs from seed 3098217816, and one each that holds a restart and a reboot
+beside a dead node. The [measurement of a restart](#measurements) was repeated at a load of 100 to 120: 1.11, 1.06 and 1.02 s on three nodes, and 1.12 and 1.09 s on four without the marker.
+A third run on four nodes failed in the script, before the restart.
 
 ## Fault runs
 

@@ -42,10 +42,35 @@ pub(crate) struct ThreadContent {
     /// The prompts, the causes of splices, and the ancestors of both.
     pub messages: BTreeMap<DeltaId, MessageRecord>,
     pub prompt_terms: BTreeMap<DeltaId, SearchTerms>,
-    /// Each with the time of the earliest commit that it can explain.
-    pub files: Vec<(FileRecord, VersionCommits, u64)>,
+    pub files: Vec<EncodedFile>,
     /// Whether the cluster lacks the text of a message, as after a restore.
     pub has_missing_text: bool,
+}
+
+/// A [`FileRecord`] as it is stored. All versions of a large thread would otherwise take gigabytes.
+pub(crate) struct EncodedFile {
+    pub record: Box<[u8]>,
+    pub path: Arc<str>,
+    pub content_hash: u64,
+    /// Those of the lines that the thread has written, without duplicates.
+    pub fingerprints: Box<[u64]>,
+    /// The time of the earliest commit that it can explain.
+    pub time_ms: u64,
+}
+
+impl EncodedFile {
+    fn new(file: &FileRecord, commits: &VersionCommits, time_ms: u64) -> Self {
+        let lines = (file.lines.iter()).filter(|line| line.list_insertions().next().is_some());
+        let fingerprints = BTreeSet::from_iter(lines.map(|line| line.fingerprint));
+        let record = postcard::to_allocvec(&(file, commits, &file.shortenings));
+        Self {
+            record: record.expect("records are serializable").into(),
+            path: file.path.clone(),
+            content_hash: file.content_hash,
+            fingerprints: fingerprints.into_iter().collect(),
+            time_ms,
+        }
+    }
 }
 
 /// The changes of files on one branch since its last checkpoint.
@@ -386,7 +411,9 @@ impl Extractor<'_, '_> {
             if let Some(time_s) = time_s.filter(|_| !record.lines.is_empty()) {
                 let commits = self.list_version_commits(&record.version);
                 let time_ms = time_s.max(version.checkout_time_s).saturating_mul(1000);
-                self.content.files.push((record, commits, time_ms));
+                self.content
+                    .files
+                    .push(EncodedFile::new(&record, &commits, time_ms));
             }
         }
         Ok(())

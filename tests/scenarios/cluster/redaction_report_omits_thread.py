@@ -13,14 +13,7 @@ import os
 import signal
 import subprocess
 
-from support.case import (
-    CDG,
-    IS_CONTROL,
-    ROOT,
-    require_trigger,
-    run_comparison,
-    wait_until,
-)
+from support.case import CDG, IS_CONTROL, ROOT, require_trigger, run_comparison, wait_until
 from support.node_faults import start_cluster, upload_message
 from support.replicas import Replica
 

@@ -193,24 +193,14 @@ impl Storage {
                 keys,
             )?;
         }
-        for (file, commits, time_ms) in &content.files {
-            let lines = file
-                .lines
-                .iter()
-                .filter(|line| line.list_insertions().next().is_some());
-            let mut keys = BTreeSet::from_iter(
-                lines.map(|line| Key::Fingerprint.format_value(line.fingerprint)),
-            );
-            keys.extend([
+        for file in &content.files {
+            let lines = (file.fingerprints.iter()).map(|line| Key::Fingerprint.format_value(line));
+            let keys = lines.chain([
                 Key::FilePath.format_value(&file.path),
                 Key::ContentHash.format_value(file.content_hash),
             ]);
-            add_record(
-                "file",
-                encode_record(&(file, commits, &file.shortenings)),
-                (*time_ms, *time_ms),
-                Vec::from_iter(keys),
-            )?;
+            let times = (file.time_ms, file.time_ms);
+            add_record("file", file.record.to_vec(), times, keys.collect())?;
         }
         Ok(true)
     }
