@@ -37,7 +37,8 @@ use crate::worker::WorkerCommandFactory;
 use crate::{ServerError, Service, TokenHash};
 
 /// More workers than this only contend for the one node thread.
-const MAX_CLIENT_WORKER_COUNT: usize = 8;
+const MAX_WORKER_COUNT: usize = 8;
+const MIN_CLIENT_WORKER_COUNT: usize = 2;
 const PEER_WORKER_COUNT: usize = 2;
 const ARCHIVE_WORKER_COUNT: usize = 2;
 const CERTIFICATE_WARNING_TIME: Duration = Duration::from_secs(14 * 24 * 60 * 60);
@@ -75,10 +76,12 @@ pub fn run_server(
     };
     let node = Node::open(node_config, disk, rand::random())?;
 
-    let worker_count = std::thread::available_parallelism()
-        .map_or(1, usize::from)
-        .min(MAX_CLIENT_WORKER_COUNT);
-    let client_runtime = create_runtime("cdg-client", worker_count)?;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let worker_count = core_count.min(MAX_WORKER_COUNT);
+    // The other half of the cores is for the threads that commit. See `journal/fleet-pacing.md`.
+    let client_worker_count = (core_count / 2).max(MIN_CLIENT_WORKER_COUNT);
+    let client_runtime = create_runtime("cdg-client", client_worker_count.min(worker_count))?;
+    let handshake_runtime = create_runtime("cdg-handshake", worker_count)?;
     let peer_runtime = create_runtime("cdg-peer", PEER_WORKER_COUNT.min(worker_count))?;
     let client_listener = bind_service(config, Service::Client, &client_runtime)?;
     let peer_listener = bind_service(config, Service::Peer, &peer_runtime)?;
@@ -179,7 +182,7 @@ pub fn run_server(
         links,
         routes.clone(),
         counters.clone(),
-        worker_count,
+        handshake_runtime.handle().clone(),
     );
 
     let peers = PeerLinks::new(peer_context.clone(), peer_runtime.handle().clone());
@@ -235,6 +238,7 @@ pub fn run_server(
         }
     });
     client_runtime.shutdown_background();
+    handshake_runtime.shutdown_background();
     peer_runtime.shutdown_background();
     archive_runtime.shutdown_background();
     result

@@ -107,7 +107,7 @@ pub fn run_site_node(
         links,
         Routes::new(1),
         Arc::default(),
-        runtime.metrics().num_workers(),
+        runtime.handle().clone(),
     );
     let (validity_sender, validity) = tokio::sync::watch::channel(true);
     let report_readiness = move || {

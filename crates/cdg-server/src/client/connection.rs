@@ -20,6 +20,7 @@ use rustls::server::Acceptor;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 
@@ -114,7 +115,11 @@ impl Connection {
         first_byte: u8,
     ) -> io::Result<Negotiated> {
         if let (Some(tls), TLS_HANDSHAKE_RECORD_TYPE) = (&self.context.tls, first_byte) {
-            return self.accept_tls(tls, transport).await;
+            let handshake = Self::accept_tls(self.context.clone(), tls.clone(), transport);
+            // The set aborts the handshake when it is dropped at the timeout.
+            let mut tasks = JoinSet::new();
+            tasks.spawn_on(handshake, &self.context.handshake_runtime);
+            return tasks.join_next().await.expect("the set has a task")?;
         }
         if first_byte == GREETING[0] {
             transport.read_exact(&mut [0; GREETING.len()]).await?;
@@ -129,8 +134,8 @@ impl Connection {
     }
 
     async fn accept_tls(
-        &self,
-        tls: &Tls,
+        context: Arc<ClientContext>,
+        tls: Tls,
         transport: impl Transport + 'static,
     ) -> io::Result<Negotiated> {
         let handshake = LazyConfigAcceptor::new(Acceptor::default(), transport).await?;
@@ -140,7 +145,7 @@ impl Connection {
             .is_some_and(|mut names| names.any(|name| name == CLUSTER_HASH_REQUEST.as_bytes()));
         let accept = handshake.into_stream_with(tls.client_config.clone(), |session| {
             if let (Backend::Member { authenticator, .. }, true) =
-                (&self.context.backend, is_hash_requested)
+                (&context.backend, is_hash_requested)
             {
                 let (frame, mut bytes) = (
                     ServerFrame::ClusterHash(authenticator.cluster_hash),

@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 pub(crate) use outbox::Outbox;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 pub(crate) use websocket::upgrade_connection;
 
@@ -71,7 +72,8 @@ pub(crate) struct ClientContext {
     routes: Routes,
     budgets: ReceiveBudgets,
     slots: ConnectionSlots,
-    /// Bounds the share of the workers that TLS handshakes take.
+    handshake_runtime: Handle,
+    /// Bounds the TLS handshakes that start in one round of the scheduler.
     handshake_slots: Semaphore,
     site_view_cache: SiteViewCache,
 }
@@ -114,8 +116,9 @@ impl ClientContext {
         links: Arc<Links>,
         routes: Routes,
         counters: Arc<Counters>,
-        worker_count: usize,
+        handshake_runtime: Handle,
     ) -> Arc<Self> {
+        let worker_count = handshake_runtime.metrics().num_workers();
         Arc::new(Self {
             backend,
             limits,
@@ -126,6 +129,7 @@ impl ClientContext {
             budgets: ReceiveBudgets::new(&limits, worker_count),
             slots: ConnectionSlots::new(&limits),
             site_view_cache: SiteViewCache::default(),
+            handshake_runtime,
             handshake_slots: Semaphore::new(HANDSHAKES_PER_WORKER * worker_count),
         })
     }
