@@ -43,7 +43,6 @@ pub mod provision;
 pub mod redaction;
 mod refusal;
 mod restart_marker;
-mod scheduling;
 mod secret;
 mod server;
 pub mod sign_on;

@@ -22,7 +22,6 @@ use crate::host_worker::HostWorker;
 use crate::inbox::{Event, Inbox, ShardReply};
 use crate::peer::PeerLinks;
 use crate::refusal::create_retry_refusal;
-use crate::scheduling::shorten_time_slice;
 use crate::turn_limiter::TurnLimiter;
 
 /// Waking a task from outside its runtime can cost a system call. Beyond this many in one turn,
@@ -86,7 +85,6 @@ pub(crate) fn spawn_node_thread(
     };
     let (sender, result) = oneshot::channel();
     spawn_thread("cdg-node", move || {
-        shorten_time_slice();
         drop(sender.send(node_thread.run_event_loop()))
     })?;
     Ok(result)
@@ -106,9 +104,6 @@ fn spawn_job_thread(
                 batches: jobs,
             }
             .run_batches(None);
-        }
-        if kind == JobKind::Log {
-            shorten_time_slice();
         }
         for job in jobs {
             let start_time = Instant::now();

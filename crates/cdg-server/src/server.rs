@@ -30,7 +30,6 @@ use crate::node_thread::spawn_node_thread;
 use crate::peer::{PeerContext, PeerLinks, serve_peers};
 use crate::redaction::RedactionService;
 use crate::restart_marker::open_restart_marker;
-use crate::scheduling::shorten_time_slice;
 use crate::tls::Tls;
 use crate::transport::bind_listener;
 use crate::viewer::ClusterThreads;
@@ -81,14 +80,9 @@ pub fn run_server(
     let worker_count = core_count.min(MAX_WORKER_COUNT);
     // The other half of the cores is for the threads that commit. See `journal/fleet-pacing.md`.
     let client_worker_count = (core_count / 2).max(MIN_CLIENT_WORKER_COUNT);
-    let client_runtime =
-        create_runtime("cdg-client", client_worker_count.min(worker_count), || {})?;
-    let handshake_runtime = create_runtime("cdg-handshake", worker_count, || {})?;
-    let peer_runtime = create_runtime(
-        "cdg-peer",
-        PEER_WORKER_COUNT.min(worker_count),
-        shorten_time_slice,
-    )?;
+    let client_runtime = create_runtime("cdg-client", client_worker_count.min(worker_count))?;
+    let handshake_runtime = create_runtime("cdg-handshake", worker_count)?;
+    let peer_runtime = create_runtime("cdg-peer", PEER_WORKER_COUNT.min(worker_count))?;
     let client_listener = bind_service(config, Service::Client, &client_runtime)?;
     let peer_listener = bind_service(config, Service::Peer, &peer_runtime)?;
     let http_listener = bind_service(config, Service::Http, &client_runtime)?;
@@ -284,15 +278,10 @@ async fn hand_over_leadership(inbox: &Inbox) {
     tracing::info!(is_complete, duration_ms, "handed over leadership; stopping");
 }
 
-fn create_runtime(
-    thread_name: &str,
-    worker_count: usize,
-    prepare_thread: fn(),
-) -> Result<Runtime, ServerError> {
+fn create_runtime(thread_name: &str, worker_count: usize) -> Result<Runtime, ServerError> {
     Builder::new_multi_thread()
         .thread_name(thread_name)
         .worker_threads(worker_count)
-        .on_thread_start(prepare_thread)
         .enable_all()
         .build()
         .map_err(ServerError::Thread)
