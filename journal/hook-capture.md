@@ -115,13 +115,17 @@ In that hook, 59% of the samples are the kernel zeroing new pages.
 ## A hook's time grew with the spool
 
 A trace of one closing `Edit` hook had shown 1,140 system calls, but it was taken with an empty spool. Each hook opened and locked the file of every unrecorded event,
-three times, to find those whose hooks had died. It now tests only the files that have no row. Its fsyncs also overlap: the event's run beside the scan, and the
-directories' beside the file's. Their number is unchanged.
+three times, to find those whose hooks had died. It now tests only the files that have no row.
 
 | Closing `Edit` hook after 700 events, 5,000 files; optimized builds, alternating, at a load of about 110 | Before | After |
 | --- | --- | --- |
 | System calls | 7,446; 7,514 | 1,196; 1,229 |
 | CPU in ms, medians of nine | 19.1, 18.1, 17.3 | 10.8, 8.6, 10.7 |
+
+Both columns' fsyncs are the same seven or eight, but the second build also overlapped them with the scan and each other, in two more threads (c0164cd3). **That was removed again**, in the
+commit "Sync a hook's files without other threads". With a short spool it raised the median of an opening hook from 17–26 ms to 47–52 ms (three alternating series of 80, at a load of 100 to 124).
+The first lease grows the descriptor table, which waits for the kernel's RCU grace period once the process has a second thread: 38 ms in one trace. Growing it first was not tried.
+The remaining change was not timed on an idle machine, so the target of 8 ms is not shown to be met.
 
 With a short spool, the CPU profile is flat: 14% zeroes the allocator's huge pages, and about half of the system calls discover the layout, ten times over.
 

@@ -1,7 +1,7 @@
 //! One file for each hook event that is not recorded yet.
 //!
 //! Nothing repeats an event, so it must outlast a killed hook, and a database that is locked or
-//! damaged. A hook first writes the file, and locks and syncs it while it scans. The next writer adds
+//! damaged. A hook first writes the file durably, and locks it while it scans. The next writer adds
 //! each unlocked file without a row to the spool.
 //!
 //! A hook that must first create a thread or a directory's state defers its event: it writes the file
@@ -13,12 +13,9 @@
 //! ```
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Write};
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
-
-use tempfile::NamedTempFile;
 
 use super::checksum::{compute_checksum, remove_checksum};
 use crate::digest::compute_digest;
@@ -58,27 +55,6 @@ impl EventId {
 
     pub fn get_time_ms(self) -> u64 {
         self.time_us / 1000
-    }
-}
-
-/// An event that outlasts its process, and that a power loss may still remove or damage.
-pub struct PendingEvent {
-    path: PathBuf,
-    task: Option<JoinHandle<io::Result<()>>>,
-    _lock: File,
-}
-
-impl PendingEvent {
-    pub fn wait_until_durable(&mut self) -> Result<()> {
-        let join = |task: JoinHandle<_>| task.join().expect("an fsync does not panic");
-        (self.task.take().map_or(Ok(()), join)).add_context("sync", &self.path)
-    }
-}
-
-impl Drop for PendingEvent {
-    fn drop(&mut self) {
-        // The hook is returning another error.
-        self.wait_until_durable().ok();
     }
 }
 
@@ -158,45 +134,21 @@ impl EventFiles {
 
     /// Writes the event durably. No other process spools it until the returned lock is dropped.
     pub fn write_event(&self, id: EventId, event: &HookEvent, text: &str) -> Result<File> {
-        let (file, path) = (self.stage_event(id, event, text)?, self.get_path(id));
-        let install = || {
-            // It may replace a durable file of the same event.
+        let name = id.format_name();
+        let path = self.directory.join(&name);
+        let parts = [&encode_json(event), &b"\n"[..], text.as_bytes()];
+        let write = || -> std::io::Result<File> {
+            self.create_directory()?;
+            let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
+            parts.iter().try_for_each(|part| file.write_all(part))?;
+            file.write_all(&compute_checksum(&name, &parts))?;
+            file.as_file().lock()?;
             file.as_file().sync_all()?;
             let file = file.persist(&path)?;
-            File::open(&self.directory)?.sync_all().map(|()| file)
+            File::open(&self.directory)?.sync_all()?;
+            Ok(file)
         };
-        install().add_context("write", &path)
-    }
-
-    /// As [`Self::write_event`] for a new event, but other threads make it durable while the caller scans.
-    pub fn start_event(&self, id: EventId, event: &HookEvent, text: &str) -> Result<PendingEvent> {
-        let (file, path) = (self.stage_event(id, event, text)?, self.get_path(id));
-        let start = || {
-            let file = file.persist(&path)?;
-            let (content, directory) = (File::open(&path)?, File::open(&self.directory)?);
-            let sync = move || content.sync_all().and_then(|()| directory.sync_all());
-            io::Result::Ok((file, thread::Builder::new().spawn(sync)?))
-        };
-        let (_lock, task) = start().add_context("write", &path)?;
-        let task = Some(task);
-        Ok(PendingEvent { path, task, _lock })
-    }
-
-    /// Returns a locked temporary file with the event.
-    fn stage_event(&self, id: EventId, event: &HookEvent, text: &str) -> Result<NamedTempFile> {
-        let parts = [&encode_json(event), &b"\n"[..], text.as_bytes()];
-        let write = || {
-            self.create_directory()?;
-            let mut file = NamedTempFile::new_in(&self.directory)?;
-            parts.iter().try_for_each(|part| file.write_all(part))?;
-            file.write_all(&compute_checksum(&id.format_name(), &parts))?;
-            file.as_file().lock().map(|()| file)
-        };
-        write().add_context("write", self.get_path(id))
-    }
-
-    fn get_path(&self, id: EventId) -> PathBuf {
-        self.directory.join(id.format_name())
+        write().add_context("write", &path)
     }
 
     pub fn read_event(&self, id: EventId) -> Result<(HookEvent, String)> {

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::thread;
 
 use rayon::prelude::*;
 
@@ -18,9 +17,7 @@ const MIN_PARALLEL_FSYNC_COUNT: usize = 8;
 
 /// Syncs the content of the files at `paths`, and the directories that name them or no longer do.
 pub fn sync_files(root: &DirectoryHandle, paths: &[String]) -> io::Result<()> {
-    if paths.is_empty() {
-        return Ok(());
-    } else if paths.len() > MAX_FSYNC_COUNT {
+    if paths.len() > MAX_FSYNC_COUNT {
         return root.sync_file_system();
     }
     let sync_file = |path: &String| {
@@ -28,23 +25,13 @@ pub fn sync_files(root: &DirectoryHandle, paths: &[String]) -> io::Result<()> {
         let parent = root.open_descendant(directory, false)?;
         accept_unsupported(parent.map_or(Ok(()), |parent| parent.sync_file(name)))
     };
-    let directories = BTreeSet::from_iter(paths.iter().flat_map(|path| list_ancestors(path)));
-    let sync_directories = || {
-        (directories.iter())
-            .try_for_each(|directory| accept_unsupported(sync_directory(root, directory)))
-    };
-    if paths.len() >= MIN_PARALLEL_FSYNC_COUNT {
-        return paths
-            .par_iter()
-            .try_for_each(sync_file)
-            .and_then(|()| sync_directories());
+    match paths.len() < MIN_PARALLEL_FSYNC_COUNT {
+        true => paths.iter().try_for_each(sync_file)?,
+        false => paths.par_iter().try_for_each(sync_file)?,
     }
-    // Concurrent calls share a commit of the file system's journal.
-    thread::scope(|scope| {
-        let task = thread::Builder::new().spawn_scoped(scope, sync_directories)?;
-        let result = paths.iter().try_for_each(sync_file);
-        task.join().expect("an fsync does not panic").and(result)
-    })
+    BTreeSet::from_iter(paths.iter().flat_map(|path| list_ancestors(path)))
+        .into_iter()
+        .try_for_each(|directory| accept_unsupported(sync_directory(root, directory)))
 }
 
 /// A read-only file system, or one without `fsync`, has nothing that could be made durable.

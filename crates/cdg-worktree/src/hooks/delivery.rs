@@ -1,6 +1,7 @@
 //! Saves a hook's event in each working directory that it concerns, and then scans them.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use super::payload::Payload;
 use super::proxies::{create_proxy_event, list_proxy_paths};
 use crate::agents::Agent;
 use crate::capture::Capture;
-use crate::capture::event_files::{EventFiles, EventId, PendingEvent};
+use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::locks::{LOCK_TIMEOUT, SETUP_TIMEOUT, run_with_extended_timeout, run_with_timeout};
@@ -27,16 +28,16 @@ pub struct Delivery<'a> {
     pub id: EventId,
     /// Saves the event for a root whose state does not exist yet.
     pub defer_event: &'a dyn Fn(&Path) -> Result<()>,
-    /// Removes what `defer_event` has saved, once the given file has replaced it.
-    pub remove_deferred: &'a dyn Fn(&mut PendingEvent) -> Result<()>,
+    /// Removes what `defer_event` has saved.
+    pub remove_deferred: &'a dyn Fn() -> Result<()>,
 }
 
-/// An event that has a file, but is not in the spool yet.
+/// An event that is durable, but not in the spool yet.
 struct SavedEvent {
     id: EventId,
     event: HookEvent,
     text: String,
-    file: PendingEvent,
+    _lock: File,
 }
 
 impl Delivery<'_> {
@@ -65,7 +66,7 @@ impl Delivery<'_> {
         let Some(mut saved) = self.save_event(&layout, &capture, current)? else {
             return Ok(());
         };
-        (self.remove_deferred)(&mut saved.file)?;
+        (self.remove_deferred)()?;
         EventFiles::adopt_deferred(&layout)?;
         let other = opening
             .map(|(other, _)| other)
@@ -208,12 +209,12 @@ fn list_ended_proxies(capture: &Result<Capture>, event: &HookEvent) -> Vec<PathB
 
 impl SavedEvent {
     fn write(layout: &Layout, id: EventId, event: HookEvent, text: String) -> Result<Self> {
-        let file = EventFiles::new(&layout.get_database_path()).start_event(id, &event, &text)?;
+        let _lock = EventFiles::new(&layout.get_database_path()).write_event(id, &event, &text)?;
         Ok(Self {
             id,
             event,
             text,
-            file,
+            _lock,
         })
     }
 
@@ -240,7 +241,7 @@ impl SavedEvent {
 
     /// After a failure, the next writer spools the event, and a later scan finds the files.
     fn spool_event(&mut self, capture: Result<Capture>) -> Result<()> {
-        let result = ignore_timeout(capture.and_then(|capture| {
+        ignore_timeout(capture.and_then(|capture| {
             // If an earlier hook timed out and nothing has been written since, the holder is still busy.
             let is_stalled = !capture.get_database().list_unspooled_events()?.is_empty();
             let (timeout, extended_timeout) = match self.event.kind {
@@ -256,8 +257,7 @@ impl SavedEvent {
                 })?;
                 rewrite_emptied_files(&capture)
             })
-        }));
-        self.file.wait_until_durable().and(result)
+        }))
     }
 }
 

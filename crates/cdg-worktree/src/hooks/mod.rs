@@ -35,7 +35,7 @@ pub(crate) use install::{
 
 use crate::agents::{Agent, COPILOT_VARIABLE, ProjectSource};
 use crate::automatic::{HookContext, prepare_hook, prepare_worktree};
-use crate::capture::event_files::{EventFiles, EventId, PendingEvent};
+use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
 use crate::handover::take_handover;
 use crate::layout::Layout;
@@ -95,11 +95,9 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Optio
         }
         Ok(())
     };
-    let remove_deferred = |replacement: &mut PendingEvent| {
-        deferred.take().iter().try_for_each(|(files, _)| {
-            replacement.wait_until_durable()?;
-            files.remove_events(|other| *other == id)
-        })
+    let remove_deferred = || {
+        (deferred.take().iter())
+            .try_for_each(|(files, _)| files.remove_events(|other| *other == id))
     };
     let is_deferred = |error: &Error| error.is_lock_timeout() && !deferred.borrow().is_empty();
     let context = HookContext {
