@@ -317,10 +317,11 @@ It starts about 450 processes, and `cdg --version` alone took 3.6 ms. On a machi
 | 20000 | 314628cb | 2.39 | 915 | 0 |
 | 22000 | With notices, withdrawals and the fix of 15680 | 2.47 | 354 | 1 |
 | 24000 | a73546db | 2.47 | 502 | 2 |
-| 26000 | With the fix of 24055 | 2.47 | 135 | 0 |
+| 26000 | With the fix of 24055 | 2.47 | 258 | 1 |
 
 | Seed | Failure | Cause |
 | --- | --- | --- |
 | 22030 | Resurrected | An error of the ledger. After an autostash, a copy's hold repeated a received deletion, and the user dropped that hold. A dropped deletion may now also return once on the disk of its own hold. |
 | 24055 | Resurrected | [A move undid a held deletion](bugs/move_undoes_held_deletion.md) |
+| 26176 | Leaked | [A copy lost track of a moved ignored directory](bugs/copy_uploads_moved_ignored_directory.md) |
 | 24466 | Doubled | [Two recordings of a new file, in a conflict](bugs/copied_file_is_doubled_in_conflict.md), which is open |

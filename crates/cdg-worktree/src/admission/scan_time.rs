@@ -75,6 +75,12 @@ impl ScanTime {
         )))
     }
 
+    /// Returns whether the directory is a copy that has had no full scan, so that no inode is a known one.
+    pub fn predates_copy(layout: &Layout) -> bool {
+        let root_time = &Self::create_maximum().encode(layout)[size_of::<u64>()..];
+        fs::read(layout.get_scan_time_path()).is_ok_and(|bytes| !bytes.ends_with(root_time))
+    }
+
     fn encode(self, layout: &Layout) -> Vec<u8> {
         let encode_time = |time: SystemTime| {
             (time

@@ -6,6 +6,7 @@ use std::fs;
 use super::Capture;
 use super::file_rules::FileRules;
 use super::index_editor::IndexEditor;
+use crate::admission::scan_time::ScanTime;
 use crate::admission::state::{AdmissionState, PrivateEntry, SeenFiles};
 use crate::admission::{Provenance, Reason};
 use crate::disk::handle::FileIdentity;
@@ -187,6 +188,8 @@ impl Capture {
                     .is_none_or(|identity| !found.contains(&identity));
         }
         if !absent_directories.is_empty() {
+            // No inode shows where such a directory has moved before the copy.
+            index.has_private_removal |= ScanTime::predates_copy(&self.layout);
             let root = self.open_root()?;
             let is_moved = |path: &&String| {
                 (root.read_identity(path)).is_some_and(|id| absent_directories.contains(&id))
