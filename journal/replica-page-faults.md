@@ -40,6 +40,23 @@ The release build takes 1,000 ms in all. Only zstd, with a tenth, has more than 
 The prefault moves work into idle time and removes none: a replica's CPU time includes it. In earlier full-size runs its cores were idle for 0.45 to 0.7 s during the uploads.
 It gains nothing on hardware with cheap faults, or with an allocator that unmaps a large buffer at once.
 
+## At full size
+
+300 replicas on 38 machines, cached. 648312a6 has none of these changes, and ran once, on the third host. f05c70da also has other changes to uploads and to the confirmation, and
+its third run was profiled. So this is no controlled comparison. Thread times are means for each replica, include the confirmation, and come from periodic samples.
+
+| | 648312a6 | f05c70da, hosts 1, 2 and 3 |
+| --- | --- | --- |
+| CPU ms of the prefault thread | | 245, 152, 163 |
+| Of the main and sync threads | 3,666 | 3,313, 3,303, 3,460 |
+| CPU ms until rejoin, median | 2,270 | 2,250, 2,110, 2,220 |
+| Median ready minus median files parts stored, s | 1.24 | 1.00, 1.07, 0.99 |
+| Rejoin, median; p99 | 4.6; 5.9 | 4.6, 4.3, 4.5; 5.3, 5.3, 6.6 |
+| Peak MiB before any state hash, median; p99 | 277; 313 | 301, 293, 292; 340, 334, 363 |
+
+The total CPU time until rejoin did not fall. About 0.2 s of it moved into the wait for the uploads, and the time after the last files part fell by as much. That costs 15 to
+50 MiB, and its effect on p99 is within the noise. The prefault and the delay stay, because rejoin time is the main target and the peak missed its own without them too.
+
 ## What failed
 
 - **Prefaulting in blocks of 4 MiB.** mimalloc dedicates each 32 MiB of its arena to a size class until all of it is free, so 45 MiB were never reused. One large buffer is.
