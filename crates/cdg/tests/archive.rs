@@ -34,7 +34,7 @@ const DEFAULT_DELAYS: &str = "";
 type Check = fn(ObjectStorage);
 
 fn main() {
-    let tests: [(&str, Check); 6] = [
+    let tests: [(&str, Check); 7] = [
         (
             "idle_threads_leave_the_nodes_and_survive_a_rebuild",
             check_rebuild,
@@ -47,6 +47,7 @@ fn main() {
             "missing_settings_and_bad_objects_make_a_thread_unavailable",
             check_bad_objects,
         ),
+        ("archived_threads_are_counted_and_expire", check_retention),
         (
             "redaction_and_deletion_erase_the_keys_and_then_the_objects",
             check_erasure,
@@ -294,6 +295,25 @@ fn check_bad_objects(storage: ObjectStorage) {
         command.args(["serve", "--config"]);
         expect_command_error(command.arg(cluster.get_node(0).config_file), expected);
     }
+}
+
+fn check_retention(storage: ObjectStorage) {
+    let cluster = start_cluster();
+    let run_json = |arguments: &str| {
+        let arguments = format!("{arguments} --json --timeout 100s");
+        run_json_command(&mut create_command(&cluster.get_endpoint(), &arguments)).unwrap()
+    };
+    upload_messages(&cluster, THREAD, &[50_000]);
+    let expected = run_json("usage");
+    write_settings(&cluster, &storage.format_settings(SHORT_DELAYS));
+    wait_for_metric(&cluster, "cdg_archive_objects", 1);
+    assert_eq!(run_json("usage"), expected);
+    run_json("retention set project 1s --yes --allow-short-period");
+    wait_until("the object is deleted", DEFAULT_TIMEOUT, || {
+        storage.list_objects().unwrap().is_empty().then_some(())
+    })
+    .unwrap();
+    assert_eq!(run_json("usage")["total"]["thread_count"], 0);
 }
 
 fn check_erasure(storage: ObjectStorage) {
