@@ -132,6 +132,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Starting a cluster on empty volumes](empty-volumes.md)
 - [Sign-on and the audit log](sign-on-and-audit.md)
 - [Usage and retention](retention.md)
+- [A rollout from the installed packages](installed-rollout.md)
 - [Searching a project on the nodes](redaction-scan.md)
 - [Redaction at any size](redaction-sweep.md)
 - [Finding what to redact](redaction-search.md)

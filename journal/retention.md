@@ -32,6 +32,28 @@ The catalog can be a minute old, and a failover loses that difference, so the ho
 A backup has an old policy and old records, and lacks the uploads since. A grace period after a restore would guess how soon laptops return, and would revive
 a policy that was turned off. So a policy belongs to a timeline, and a restore, a drill or a forced recovery suspends it.
 
+## Cost
+
+Three nodes with 256 shards on tmpfs, filled by `cdg-bench fleet --mode dormant --threads N`, in a release build without LTO. The machine was overloaded, so these are CPU seconds of
+all three nodes. They include the idle load, which was 0.06 to 0.09 s a second at the smaller size and 0.26 to 0.55 s at the larger, while the index was catching up.
+
+| | 20,000 threads | 200,000 threads |
+| --- | --- | --- |
+| `cdg usage`, mean of 10 | 0.04 | 0.13 to 0.19 |
+| A dry run that lists nothing; everything | 0.05; 0.06 | 0.14; 0.37 |
+| Setting a policy, and its first sweep; one run | 0.32 | 0.88 |
+| `cdg retention due`, which reads what a later sweep reads | 0.06 | 0.22 |
+| Deleting all at once (f41400bf), for each thread | 1.0 ms | 3.1 ms, and 221 s in all |
+| Deleting 100 a second on each node (9cab877a), for each of the first 18,000 | 2.4 ms | 6.0 and 7.1 ms |
+
+A sweep reads a thread in about 1 µs, so a daily one over 44 million would take under a minute of CPU.
+
+I had guessed that deletions needed no limit, because they share proposals. With 200,000 at once the nodes reported `stalled_disk` repeatedly, and half of a node's samples were
+one `Vec` collection, mostly in the reading jobs; I take that for the list of range tombstones. With the limit, a minute of deletions at that size logged no such condition. It costs
+twice the CPU for each thread, probably because fewer deletions share each rewrite of a file, and that cost grows with the stored data. Its effect on upload latency is not measured.
+
+The seeded test of uploads, failovers and clocks fails at seed 15 without the comparison with the loaded log.
+
 ## Not done
 
 - Blobs have no reference counts, so a deleted thread's imported and binary files stay. `cdg usage --blobs` shows them.
