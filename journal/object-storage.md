@@ -64,6 +64,16 @@ compaction had reached on the idle node.
 
 SeaweedFS 4.18 blocks a write for minutes if it arrives before the volume server has registered, and its filer keeps HTTP/1.0 connections open. The test kit waits for the first, and reads by `Content-Length`.
 
+## Tests
+
+`cdg-faults run --archive` passed all 23 finished runs: seeds 1 to 17 before the scan began to withhold threads, and 200 to 205 with it and `--shared-role write`. The last 20
+had 70 cuts of the bucket's link, 26 restores, 17 forced recoveries and 92 redactions. The harness cannot decrypt objects, so it does not see a key that outlives its redaction.
+The process tests search the nodes' files for that key.
+
+Each of these changes made a protocol test fail: recalling only for archived entries, committing without comparing the source, and storing no actor order.
+
+An endpoint with TLS and a `prefix` was tried once, with archiving, reads, a backup and a restore. No test covers it.
+
 ## What stands in the way
 
 - **Nothing ran above 205 MB of objects, or against a remote service.** The 100 ms of the table are a delay in a proxy.
