@@ -109,6 +109,20 @@ The first four landed together, and were not measured apart. At 648312a6 **the v
 follower. All three mergers had it within 0.35 s of the last acknowledgement in the two runs that I examined. The median replica was ready 1.0 to 1.3 s after its files parts in the healthy cached runs,
 against about 2 to 2.5 s in the earlier runs without a view, on other machines.
 
+**Views now pay, and stay.** Full size, cached, f05c70da, with 2.53 GB/s of raw TCP. Each pair has the same host. Seconds at p99:
+
+| Host | Ready: without; with | Rejoin | Confirmed, with | Median CPU until rejoin | Acknowledged |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 7.7; 4.8 | 7.7; 5.3 | 7.6 | 3.1; 2.2 | 1.9; 2.0 |
+| 2 | 8.3; 5.3 | 9.9; 5.3 | 8.5 | 3.2; 2.1 | 4.5; 1.6 |
+| 3, profiled in the run with views | 7.1; 5.0 | 7.1; 6.6 | 10.3 | 3.0; 2.2 | 1.6; 1.7 |
+
+The second run without views had slow uploads, which explain about 2.5 s of its difference. The targets of 3, 5 and 7 s are still missed: the median replica has its files parts at 2.2 to 2.5 s and is ready
+1 s later, and the slowest machines need 2 to 2.5 s for that.
+
+The change for other branches was not measured at full size. With 26 replicas that arrived over 13 s, one run each on an overloaded machine, the median CPU until ready fell from 0.75 to 0.52 s, but the builds differed
+in other commits too, and the last replica was ready later (7.2 s against 3.0). That shows neither a gain nor a loss.
+
 **`typing` on one 32-core machine**, 4ecb8fc5 without LTO, alternating. The machine was not quiet: its cores waited for the hypervisor for the times in the last row.
 
 | | Without views | With |
