@@ -318,6 +318,7 @@ It starts about 450 processes, and `cdg --version` alone took 3.6 ms. On a machi
 | 22000 | With notices, withdrawals and the fix of 15680 | 2.47 | 354 | 1 |
 | 24000 | a73546db | 2.47 | 502 | 2 |
 | 26000 | With the fix of 24055 | 2.47 | 258 | 1 |
+| 28000 | With the fix of 26176; a debug build | 2.47 | 259 | 1 |
 
 | Seed | Failure | Cause |
 | --- | --- | --- |
@@ -325,3 +326,4 @@ It starts about 450 processes, and `cdg --version` alone took 3.6 ms. On a machi
 | 24055 | Resurrected | [A move undid a held deletion](bugs/move_undoes_held_deletion.md) |
 | 26176 | Leaked | [A copy lost track of a moved ignored directory](bugs/copy_uploads_moved_ignored_directory.md) |
 | 24466 | Doubled | [Two recordings of a new file, in a conflict](bugs/copied_file_is_doubled_in_conflict.md), which is open |
+| 28203 | Doubled | Both recordings of a new file stayed, as a listed path collision, after the copy had removed its own. It fails in some runs, also on 314628cb, and is **not diagnosed**. |

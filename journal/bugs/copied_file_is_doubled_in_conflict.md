@@ -7,5 +7,6 @@
 - Finder: the random workflow test, seed 24466, which **still fails** in some runs
 - Symptom: A teammate replaced the first line of the copy's recording, and the original inserted a line before its own. The other lines were there twice. Nothing was lost, and the conflict was listed.
 - Cause: Not confirmed. Probably `keeps_order`, which deletes no duplicate at a position if deleting all of them would reorder one directory's lines.
+- Related: Seed 28203 leaves both recordings as a path collision, after the copy has removed its own. The scenario does not cover that.
 - Fix: None yet.
 - Test: the scenario, an expected failure
