@@ -10,7 +10,7 @@ The aim was one invariant that covers the rest: a result that cannot be proved i
 | Option | Outcome |
 | --- | --- |
 | One check of each merge's result against the history | Built for paths, modes and the existence of a file, in `tree_postconditions.rs`. It depends on no base and on no planning rule. |
-| The same for lines | Rejected on paper. Four of the nine known histories fail at a sync, which runs no merge, and listing a file's conflicts three times in each merge costs seconds after 1,000 forks. |
+| The same for lines | Rejected on paper. Three of the nine known histories fail at a sync, which runs no merge, and listing a file's conflicts three times in each merge costs seconds after 1,000 forks. |
 | Derive the lost line when conflicts are listed | Built, in `lost_lines.rs`. It replaces the allowance. |
 | Let a checked merge treat all nearby equal lines as copies | Reverted. A test requires git's result if one user wrote both lines, and each side deleted another. Only unchecked edits have that rule. |
 | Add the sides of a lost line to each conflict that touches it | Narrowed to joined regions. A merge's reply otherwise differed from the next listing. |
