@@ -37,6 +37,17 @@ such a blob, and the command erases those that no thread names.
   thread_only` had failed once under load, before this work; this cause was found by reading, and not reproduced. The answer now follows an empty write.
 - The scenario `redaction_report_omits_thread` downloaded the secret to see that the search had not ended, which is now impossible. It watches a live replica instead.
 
+An independent test on real processes, by a model, found two bugs:
+
+- A blob was withheld if the search of fingerprints matched, but erased only if it had an encoding of the text. That search ignores zero bytes, so a binary file with some inside
+  the text was withheld, and its sweep unfinished, for good. Invariant: a blob waits only for an erasure that would change it.
+- With two of three nodes on release 0.3.1, the command said that the text was no longer served, and 6 of 12 clones received it. It now says so only at cluster version 4, and otherwise waits.
+  A fingerprint that 0.3.1 has set has no sweep, so its renewal starts one, unless the project has had a sweep in that shard.
+
+With the scan workers paused, no text came through a clone, a files-first fetch, a site node, a cache or a search, and an open viewer stopped after about 3 s. Eight redactions, each followed
+by a killed node, leaked to none of 436 clones and failed none of 861 syncs. A full disk and a restore during the sweep withheld nothing for good. With `viewer_memory_mib = 1` every
+outdated replica of the project waited until the limit was raised or `--allow` was given.
+
 ## Measurements
 
 Three nodes with 256 shards on tmpfs, in the dev profile, on 32 cores at a load of 100 to 150. `cdg-bench fleet --mode dormant` made the threads, and 20 more had the secret.

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
-use cdg_delta::encodings::visit_decodings;
+use cdg_delta::encodings::{find_byte_ranges, list_encodings, visit_decodings};
 use cdg_delta::limits::check_limit;
 use cdg_delta::{BlobId, DecodeError, REDACTION_PLACEHOLDER};
 use cdg_wire::blobs::REMOVAL_ID_PREFIX;
@@ -396,7 +396,7 @@ impl FingerprintSet {
 
     /// Returns each fingerprinted text that `content` has in some encoding, with the user who
     /// redacted it. With `is_text`, `content` is UTF-8.
-    pub fn recover_texts(
+    pub(crate) fn recover_texts(
         &self,
         cluster: &ClusterId,
         content: &[u8],
@@ -410,6 +410,13 @@ impl FingerprintSet {
         // Placeholders would be found again after their redaction.
         texts.retain(|text, _| !text.trim_matches(REDACTION_PLACEHOLDER).is_empty());
         texts
+    }
+
+    /// Returns whether a redaction would change the blob `content`. [`Self::recover_texts`] also finds a text
+    /// that `content` has in none of its encodings, such as one that zero bytes interrupt.
+    pub fn has_erasable_text(&self, cluster: &ClusterId, content: &[u8]) -> bool {
+        (self.recover_texts(cluster, content, false).keys())
+            .any(|text| !find_byte_ranges(content, &list_encodings(text)).is_empty())
     }
 
     /// Returns a function that adds each fingerprinted text in its argument to `texts`, with the
@@ -512,7 +519,9 @@ impl FingerprintChange {
         let removed = of_text().filter(|other| !is_active && other.thread != thread);
         let mut threads = Vec::from_iter(removed.map(|other| other.thread.clone()));
         let mut batch = WriteBatch::default();
-        let is_renewal = of_text().any(|other| other.thread.is_none() && other.expiry_ms > unix_ms);
+        // Release 0.3.1 sets a fingerprint without a sweep.
+        let is_renewal = of_text().any(|other| other.thread.is_none() && other.expiry_ms > unix_ms)
+            && Sweep::has_started(reader, shard, &project)?;
         if is_active && thread.is_none() && !is_renewal {
             // The key is secret, so that the generation tells nothing about the text.
             let numbers = [revision, unix_ms, cluster.timeline].map(u64::to_le_bytes);

@@ -118,6 +118,15 @@ impl Sweep {
         Ok((!is_finished).then_some(sweep))
     }
 
+    /// Returns whether `project` has ever had a sweep in `shard`.
+    pub(crate) fn has_started(
+        reader: &mut dyn ShardReader,
+        shard: ShardId,
+        project: &str,
+    ) -> Result<bool, ReadError> {
+        Ok((reader.get(shard, &build_key(project, START_SUFFIX))?).is_some())
+    }
+
     /// Lists the unfinished sweeps of `shard` by their projects.
     pub fn list_unfinished(
         reader: &mut dyn ShardReader,

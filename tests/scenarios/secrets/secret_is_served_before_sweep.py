@@ -7,12 +7,15 @@ pending erasures until the sweep has ended.
 failover: all nodes restart after the command.
 orphan: a deleted thread has left a blob with the text, so the erasure stays pending until the
 command is repeated without --no-wait.
+near_match: a binary file has zero bytes inside the text. No redaction changes that file, so it
+must be served, and must not keep the sweep from ending.
 """
 
 # /// cases
 # default = { duration_s = 20 }
 # failover = { duration_s = 25 }
 # orphan = { duration_s = 30 }
+# near_match = { duration_s = 20 }
 # ///
 
 import json
@@ -21,7 +24,7 @@ import sys
 import time
 import urllib.request
 
-from support.case import list_files_containing, run_comparison, wait_until
+from support.case import ROOT, list_files_containing, run_comparison, wait_until
 from support.directories import read_cluster_files
 from support.local_cluster import Cluster
 from support.user_checkouts import UserCheckout
@@ -68,6 +71,11 @@ def compute_results():
         cluster.write_messages(f"shop/{name}", [f"key {SECRET}"])
     cluster.write_messages("shop/indexed", [f"searchable key {SECRET}"])
     import_file(cluster, "imported")
+    if "near_match" in sys.argv:
+        content = b"\xff" + SECRET[:8].encode() + b"\0\0" + SECRET[8:].encode()
+        binary = UserCheckout("binary", cluster.variables, {"table.bin": content})
+        binary.run_cdg("init", "--thread", "shop/binary")
+        binary.run_cdg("sync")
     if "orphan" in sys.argv:
         import_file(cluster, "deleted")
         cluster.run_command("threads", "delete", "shop/deleted", "--yes")
@@ -101,6 +109,9 @@ def compute_results():
             lambda: MASKED in send_request(cluster, 1, "/api/query", query), 60
         ),
     }
+    if "near_match" in sys.argv:
+        cluster.run_command("clone", "shop/binary", ROOT / "clone")
+        assert (ROOT / "clone/table.bin").read_bytes() == content
     if "orphan" in sys.argv:
         time.sleep(10)
         assert not is_erased(cluster), "a blob still holds the text"

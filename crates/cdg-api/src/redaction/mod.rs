@@ -85,8 +85,10 @@ impl Redactor<'_> {
         let mut has_fingerprint = false;
         if let Some(text) = project_text {
             let (project, parts) = (name.get_project(), split_text(&text));
-            if self.request.is_detached {
-                has_fingerprint = self.start_sweep(project, &parts);
+            if self.request.is_detached
+                && let Some(is_started) = self.start_sweep(project, &parts)
+            {
+                has_fingerprint = is_started;
             } else {
                 for part in parts {
                     has_fingerprint |= self.redact_remote_threads(part, project, &threads);

@@ -11,10 +11,11 @@ use cdg_client::{Replica, Store};
 use cdg_core::Redaction;
 use cdg_delta::BlobId;
 use cdg_host::FingerprintSet;
+use cdg_server::admin::AdminClient;
 use cdg_server::redaction::{
     Search, ThreadReport, erase_blob_matches, search_blobs, search_project,
 };
-use cdg_wire::{FINGERPRINT_TEXT_BYTES, ThreadName};
+use cdg_wire::{FINGERPRINT_TEXT_BYTES, ThreadName, Version};
 use cdg_worktree::Layout;
 
 use super::redactor::Redactor;
@@ -54,6 +55,16 @@ impl Redactor<'_> {
         let server = (self.request.server.clone())
             .context("no server is set; pass --server, or --thread-only")?;
         Ok(RequestClient::new(server, self.request.timeout)?)
+    }
+
+    /// Returns whether every node withholds a fingerprinted text until its sweep. Release 0.3.1 serves it,
+    /// and can be a member until the upgrade is finished.
+    fn is_text_withheld(&self) -> bool {
+        self.request.server.clone().is_some_and(|server| {
+            AdminClient::new(server, self.request.timeout)
+                .and_then(|mut client| client.get_status())
+                .is_ok_and(|status| status.version >= Version::V4)
+        })
     }
 
     /// Names the threads on this disk, and then the others, newest first.
@@ -130,16 +141,23 @@ impl Redactor<'_> {
         Ok(())
     }
 
-    /// Gives the cluster the fingerprints of `parts`, which starts its sweep. Returns whether all were set.
-    pub(super) fn start_sweep(&mut self, project: &str, parts: &[&str]) -> bool {
+    /// Gives the cluster the fingerprints of `parts`, which starts its sweep. Returns whether all were set,
+    /// or `None` if the cluster may serve the text until a search has erased it.
+    pub(super) fn start_sweep(&mut self, project: &str, parts: &[&str]) -> Option<bool> {
         let result = (parts.iter()).try_for_each(|part| self.add_fingerprint(project, None, part));
+        if result.is_ok() && !self.is_text_withheld() {
+            (self.notify)(
+                "--no-wait needs cluster version 4, so the command waits until the text is erased",
+            );
+            return None;
+        }
         self.report.erasure_pending = result.is_ok();
         self.report.failures.extend(result.err().map(|error| {
             format!(
                 "the threads of project {project:?} on the cluster still serve the text: {error:#}"
             )
         }));
-        self.report.erasure_pending
+        Some(self.report.erasure_pending)
     }
 
     /// Has the nodes redact `text` in the threads of which this disk has no complete copy. Returns whether
@@ -262,7 +280,7 @@ impl Redactor<'_> {
             None => client.set_fingerprint(project, text, true)?,
         }
         if (self.request.get_text()).is_none_or(|whole| whole.ends_with(text)) {
-            if thread.is_none() {
+            if thread.is_none() && self.is_text_withheld() {
                 (self.notify)("The cluster no longer serves the text, and has started to erase it");
             }
             (self.notify)(

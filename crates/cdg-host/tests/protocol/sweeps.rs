@@ -130,6 +130,21 @@ fn current_replicas_keep_syncing_and_outdated_ones_keep_uploading() {
 }
 
 #[test]
+fn the_renewal_of_a_fingerprint_of_release_0_3_1_starts_a_sweep() {
+    let (mut world, ..) = create_thread();
+    set_fingerprint(&mut world, SECRET, true);
+    finish_sweeps(&mut world);
+    let mut batch = WriteBatch::default();
+    for suffix in [0, 1] {
+        batch.delete([&b"f\x02project"[..], &[suffix]].concat());
+    }
+    (0..SHARD_COUNT).for_each(|shard| apply_batch(&mut world, shard, &batch));
+    assert_served(&mut world);
+    set_fingerprint(&mut world, SECRET, true);
+    assert_withheld(&mut world);
+}
+
+#[test]
 fn a_thread_that_starts_during_a_sweep_needs_no_scan() {
     let mut world = World::new();
     set_fingerprint(&mut world, SECRET, true);

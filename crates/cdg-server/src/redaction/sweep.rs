@@ -85,7 +85,7 @@ impl Pass {
                 };
                 // The scan of a thread in another shard, or the command, has yet to erase such a blob.
                 let has_secret = blobs.iter().any(|blob| {
-                    !set.recover_texts(cluster, &blob.content, false).is_empty()
+                    set.has_erasable_text(cluster, &blob.content)
                         && decode_manifest_part(&blob.content).is_err()
                 });
                 match has_secret {

@@ -86,12 +86,13 @@ impl BlobStorage<'_> {
             return Ok(None);
         }
         let set = self.read_fingerprints()?;
-        let mut search = SecretSearch::new(&set, &scope.cluster.id);
+        let search = SecretSearch::new(&set, &scope.cluster.id);
         let margin = search.get_max_match_bytes().div_ceil(BLOB_PIECE_BYTES) as u32;
+        let mut window = Vec::new();
         for index in index.saturating_sub(margin)..piece_count.min(index + margin + 1) {
-            search.add_piece(&decompress_piece(&self.read_piece(id, index)?)?);
+            window.extend(decompress_piece(&self.read_piece(id, index)?)?);
         }
-        if !search.has_matches() {
+        if !set.has_erasable_text(&scope.cluster.id, &window) {
             return Ok(None);
         }
         // Paths cannot be erased, so a manifest part is served.
