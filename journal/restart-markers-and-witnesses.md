@@ -80,7 +80,7 @@ The price is that an empty disk beside a dead node now waits for that node or fo
 no witness. Three tests that expected it to continue now expect that wait, and also run an old disk. A rebooted voter of a demoted group waits 400 ms more.
 
 The model now also gives a node an empty disk, or an old one with its marker, after the forced recovery. `empty-disk-skips-replica` and
-`marker-omits-epoch` have counterexamples in `force-demoted` and `force-witness`; the latter is [the remaining limit](bugs/excluded_nodes_accept_lost_writes.md).
+`marker-omits-epoch` have counterexamples in `force-demoted` and `force-witness`; the latter is [the remaining bug](bugs/excluded_nodes_accept_lost_writes.md).
 
 The first version of these rules passed the exhaustive search with one campaign, 3,000 seeds of the simulator, and every scenario. Random walks with
 two and four campaigns then found two losses, each after a disk was lost in the middle of a forced recovery. In one, the forced voters had committed a pending demotion, so only

@@ -13,4 +13,4 @@
   - *Return of a process,* which has its restart marker. Suppose that it may continue. Node 1 is down for 20 s, node 2 is cut off, and node 1 returns and acknowledges a delta with node 3. Node 1 dies, node 3 reboots on a copy from the moment of the cut, and the link heals. Nodes 2 and 3 see a reboot of node 3 beside a node that has been down for over 10 s, after which the cluster [must continue](../../docs/guarantees.md#fault-model). That loses the delta. So three nodes can offer only one of the two promises.
 - Choice: Demotion keeps the second promise. It covers any reboot or power loss during an outage of any length. The first would cover only an outage in which the machine has kept running, and which ends after a second node's death.
 - Test: `reboot no_witness` and `return no_witness` expect no acknowledgement, the status `unavailable`, and every message after one forced recovery. They replace the expected failure. A forced recovery is exactly the step that the last proof forbids, so `excluded_nodes::old_disk_after_a_reboot_continues_and_a_discarded_log_is_reported` and the model's mutation `marker-omits-epoch` run its loss. `cdg-sim/scenarios/recovery` runs the twin of the reboot.
-- Review: not reviewed yet.
+- Review: accepted by a model that did not write it. In the first two cases the running nodes have equal disks and packets in a twin that is inside the fault model and loses an acknowledged delta. The third proves only that two promises exclude each other, and the documented one is kept. The outcome is fail-safe: nothing is acknowledged, the status says so, and one command resumes the thread with every message.

@@ -10,6 +10,7 @@ acknowledge the message and keep it.
 empty: node 3 gets an empty disk, so the three acknowledge nothing until node 2 returns. In the
 twin, a forced recovery ends that wait.
 marker: node 3 keeps its restart marker, with the same result.
+durable: the default history, which must not lose the message if it was acknowledged.
 """
 
 # /// cases
@@ -18,6 +19,7 @@ marker: node 3 keeps its restart marker, with the same result.
 # empty = { duration_s = 30 }
 # "twin empty" = { duration_s = 25 }
 # marker = { duration_s = 30 }
+# durable = { duration_s = 20, failure = 'got .a lost message' }
 # ///
 
 import shutil
@@ -80,6 +82,8 @@ def compute_results():
         cluster.start_nodes(2)
     cluster.require_health()
     is_kept = "later" in cluster.read_messages(THREAD)
+    if "durable" in sys.argv:
+        return "no lost message", "no lost message" if is_kept else "a lost message"
     is_reported = is_kept or "discarding a log" in (cluster.directory / "3.log").read_text()
     cluster.read_messages(THREAD, "alice")
     return (
