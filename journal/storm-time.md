@@ -170,3 +170,7 @@ to the hypervisor, so it is probably the limit here. The last four machines had 
 
 The chain is gone, references are batched, and a read can wait for a head view. One machine shows neither the host's packet rate through a real link nor whether the view arrives
 in time when every replica has its own core. Do acknowledgements and ready improve, and what is the limit then? The cluster is again that of the target.
+
+## Question for the finished storm
+
+Do the cached and the direct route meet their targets against release 0.3.1, with a new seed and verified state hashes, and what do the variants and faults cost? The targets are defined on 41 machines.
