@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use cdg_client::{Batch, Document, Store, Transaction};
 use cdg_core::FileWrites;
-use cdg_delta::Run;
+use cdg_delta::{FileId, Run};
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 
@@ -216,6 +216,25 @@ impl Recorder<'_> {
             }
         }
         Ok(paths)
+    }
+
+    /// Returns whether `version` has a write that is not local to one of `files`. Each has the paths at
+    /// which to find it if `version` lacks it.
+    pub(crate) fn has_received_write(
+        &mut self,
+        version: &[DeltaId],
+        files: &BTreeMap<FileId, Vec<&str>>,
+    ) -> Result<bool> {
+        let (document, layout) = (self.replica.get_document(), self.capture.get_layout());
+        let mut provenance = Provenance::load(document, layout, &self.state, version)?;
+        for (&file, paths) in files {
+            for write in document.list_write_log(version, file, paths)? {
+                if provenance.is_received(Some(write.first))? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Makes the deltas of `target` that the directory's base lacks received, even if it has recorded

@@ -7,6 +7,7 @@ use cdg_core::{FileWrite, TextFragment, WriteKind};
 use cdg_delta::Role;
 use cdg_graph::DeltaId;
 
+use super::tracked_text::TrackedText;
 use super::{FileEdit, REVERT_TEXT_PREFIX, TrackedFile, read_file};
 use crate::error::Result;
 use crate::git_records::IMPORT_AUTHOR;
@@ -23,6 +24,8 @@ pub struct LaterWrites {
     pub has_attribute: bool,
     /// The trimmed lines that have been inserted and deleted again.
     pub redeleted_lines: BTreeSet<String>,
+    /// The text before the edit with the splices that are concurrent with it, if there are any.
+    pub concurrent_text: Option<TrackedText>,
 }
 
 struct MessageFacts {
@@ -144,6 +147,28 @@ impl<'a> WriteReader<'a> {
             self.add_redeleted_lines(&writes, &mut later.redeleted_lines)?;
         }
         Ok(())
+    }
+
+    /// Reads [`LaterWrites::concurrent_text`] of `edit`, which was written at the version `from`.
+    pub fn read_concurrent_text(
+        &mut self,
+        edit: &FileEdit,
+        from: &[DeltaId],
+    ) -> Result<Option<TrackedText>> {
+        let (writes, mut version) = (self.list_writes(edit)?, from.to_vec());
+        for write in self.select_foreign_writes(&writes, &[WriteKind::Splices])? {
+            if !self.get_facts(&write)?.is_git
+                && !(self.document.get_graph()).is_ancestor(edit.last_delta, write.last)
+            {
+                version.push(write.last);
+            }
+        }
+        if version.len() == from.len() {
+            return Ok(None);
+        }
+        let version = self.document.get_graph().reduce_frontier(&version);
+        let entry = self.document.find_entry(&version, edit.file)?;
+        Ok(read_file(self.document, &version, entry.as_ref())?.and_then(|file| file.text))
     }
 
     /// A deletion leaves no character whose ID would show that the text has been deleted again. The

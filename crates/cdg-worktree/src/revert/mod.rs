@@ -9,8 +9,8 @@ mod later_writes;
 mod text;
 mod tracked_text;
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cdg_client::Document;
@@ -77,6 +77,8 @@ pub struct RevertNote {
 pub struct RevertPlan {
     head: Frontier,
     updates: Vec<FileUpdate>,
+    /// The edited files that it changes.
+    files: BTreeSet<FileId>,
     pub conflicts: Vec<RevertNote>,
     /// What the user should check, although it does not prevent the revert.
     pub warnings: Vec<RevertNote>,
@@ -124,6 +126,7 @@ impl MessageEdits {
                 }
                 let mut later = LaterWrites::default();
                 reader.add_later_writes(&edit, &mut later)?;
+                later.concurrent_text = reader.read_concurrent_text(&edit, &from)?;
                 if is_other_thread {
                     let text = reader.read_last_state(&edit)?.and_then(|file| file.text);
                     last_texts.insert(edit.file, text.unwrap_or_default());
@@ -328,7 +331,7 @@ impl RevertPlan {
                         (before.content.bytes.clone(), before.text.clone());
                     return;
                 };
-                match revert_text([before_text, after_text, text], &later.redeleted_lines) {
+                match revert_text([before_text, after_text, text], later) {
                     Ok(reverted) => {
                         for line in reverted.undone_lines {
                             Self::add_note(&mut self.warnings, &path, Some(line), UNDONE_REASON);
@@ -437,10 +440,13 @@ impl Worktree {
             }
         }
         let (thread, empty_text) = (document.get_source().get_thread(), TrackedText::default());
-        for (was_blob, [old, new]) in files.into_values().flatten() {
-            if is_identical(&old, &new) {
+        for (file, states) in files {
+            let Some((was_blob, [old, new])) =
+                states.filter(|(_, [old, new])| !is_identical(old, new))
+            else {
                 continue;
-            }
+            };
+            plan.files.insert(file);
             let mut update = FileUpdate {
                 old: get_state(&old),
                 new: get_state(&new),
@@ -470,7 +476,8 @@ impl Worktree {
     }
 
     /// Saves the changes of `plan`, which must have no conflict, under a system message that names
-    /// the message and the thread of `edits`.
+    /// the message and the thread of `edits`. They are the directory's own edits only if it has made every
+    /// write to those files. Otherwise they may restore another's work, so a stale save of them is held.
     pub fn apply_revert(&mut self, plan: &RevertPlan, edits: &MessageEdits) -> Result<DeltaId> {
         assert!(plan.conflicts.is_empty(), "the plan has no conflict");
         let suffixed_paths = list_suffixed_paths(self.get_document(), &plan.head, &plan.updates)?;
@@ -479,7 +486,13 @@ impl Worktree {
             "{REVERT_TEXT_PREFIX}{} of thread {}.",
             edits.message, edits.thread
         );
-        self.write_classified(Some(&plan.head), true, |transaction| {
+        let mut files = BTreeMap::<_, Vec<_>>::new();
+        for (edit, _) in (edits.edits.iter()).filter(|(edit, _)| plan.files.contains(&edit.file)) {
+            (files.entry(edit.file).or_default()).extend(edit.list_paths().map(String::as_str));
+        }
+        let is_local = edits.last_texts.is_none()
+            && !(self.open_recorder()?).has_received_write(&plan.head, &files)?;
+        self.write_classified(Some(&plan.head), is_local, |transaction| {
             let message = Cause::begin_system_change(transaction, &author, &text)?;
             match write_updates(transaction, &plan.updates, &suffixed_paths)?.pop() {
                 Some((_, error)) => Err(error.into()),

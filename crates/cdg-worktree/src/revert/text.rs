@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use cdg_diff::{Replacement, diff_text_lines};
 
+use super::later_writes::LaterWrites;
 use super::tracked_text::TrackedText;
 
 #[derive(Default)]
@@ -81,14 +82,26 @@ fn has_converted_neighbor(after: &str, current: &str, site: &Replacement) -> boo
 /// of all line endings also applies to the restored text.
 pub fn revert_text(
     [before, after, current]: [&TrackedText; 3],
-    redeleted_lines: &BTreeSet<String>,
+    later: &LaterWrites,
 ) -> Result<RevertedText, Vec<usize>> {
+    let (redeleted_lines, concurrent) = (&later.redeleted_lines, later.concurrent_text.as_ref());
     match [before, after, current].map(|text| find_uniform_line_ending(&text.text)) {
         [Some(original), Some(old), Some(new)] if original == old && old != new => {
             let converted = [before, after, current].map(|text| text.convert_line_endings(new));
-            merge_inverse(converted.each_ref(), current, redeleted_lines)
+            let concurrent = concurrent.map(|text| text.convert_line_endings(new));
+            merge_inverse(
+                converted.each_ref(),
+                current,
+                redeleted_lines,
+                concurrent.as_ref(),
+            )
         }
-        _ => merge_inverse([before, after, current], current, redeleted_lines),
+        _ => merge_inverse(
+            [before, after, current],
+            current,
+            redeleted_lines,
+            concurrent,
+        ),
     }
 }
 
@@ -97,7 +110,10 @@ fn merge_inverse(
     texts: [&TrackedText; 3],
     kept: &TrackedText,
     redeleted_lines: &BTreeSet<String>,
+    concurrent: Option<&TrackedText>,
 ) -> Result<RevertedText, Vec<usize>> {
+    let mut concurrent_deletions = concurrent.map_or_else(Vec::new, |text| texts[0].diff_ids(text));
+    concurrent_deletions.retain(|change| !change.old.is_empty());
     let [before, after, current] = texts.map(|text| &*text.text);
     let later_changes = texts[1].diff_ids(texts[2]);
     let later_blocks = diff_text_lines(after, current);
@@ -134,7 +150,17 @@ fn merge_inverse(
         let is_redeleted = |line: &str| {
             line.contains(char::is_alphanumeric) && redeleted_lines.contains(line.trim())
         };
-        if site.old.is_empty() && restored.lines().any(is_redeleted)
+        // Text that a concurrent edit has deleted too returns only if that edit's replacement is gone.
+        let is_deleted_twice = !restored.is_empty()
+            && (concurrent_deletions.iter()).any(|other| {
+                other.old.start < inverse.new.end && inverse.new.start < other.old.end
+            });
+        let has_later_block = || {
+            (later_blocks.iter())
+                .any(|block| block.old.start <= site.old.end + 1 && site.old.start <= block.old.end)
+        };
+        if is_deleted_twice && (site.old.is_empty() || has_later_block())
+            || site.old.is_empty() && restored.lines().any(is_redeleted)
             || is_restored_already(after, current, &later_blocks, &site, restored)
             || restored.contains('\n') && has_converted_neighbor(after, current, &site)
         {
@@ -162,9 +188,11 @@ mod tests {
         let before = TrackedText::create_git_text(before, 0);
         let after = TrackedText::create_git_text(after, 1).adopt_ids(&before);
         let current = TrackedText::create_git_text(current, 2).adopt_ids(&after);
-        Ok(revert_text([&before, &after, &current], &BTreeSet::new())?
-            .text
-            .text)
+        Ok(
+            revert_text([&before, &after, &current], &LaterWrites::default())?
+                .text
+                .text,
+        )
     }
 
     #[test]

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use crate::fixture::{Checkout, THREAD};
 use crate::line_blame::run_prompts;
-use crate::owners::create_origin;
+use crate::owners::{create_origin, create_pair, sync_all};
 use crate::project_index::{RETRY_SOURCE, run_task, squash_task, start_project};
 
 fn find_prompt(checkout: &Checkout, text: &str) -> String {
@@ -170,6 +170,56 @@ fn a_file_that_a_revert_removed_can_be_written_again() {
     checkout.run_cdg(&format!("revert {prompt}"));
     checkout.write_file("a.bin", b"\xffa");
     assert!(checkout.list_holds().is_empty(), "the new file is held");
+}
+
+#[test]
+fn a_stale_save_after_a_revert_keeps_the_restored_work_of_a_teammate() {
+    let (_cluster, origin) = create_origin();
+    for (name, command, stale_content) in [
+        ("text", "rm notes", &b"stale\n"[..]),
+        ("binary", "printf '\\377stale' > notes", b"\xffstale"),
+    ] {
+        let checkouts = create_pair(&origin, name);
+        let [owner, guest] = &checkouts;
+        let expected = [&stale_content[..1], b" of the guest\n"].concat();
+        guest.write_file("notes", &expected);
+        sync_all(&checkouts);
+        let agent = owner.start_agent("claude");
+        agent.submit_prompt("change");
+        agent.run_shell("t1", command);
+        let prompt = find_prompt(owner, "change");
+        owner.run_steps(&format!("cdg resolve notes; cdg revert {prompt}"));
+        owner.write_file("notes", stale_content);
+        sync_all(&checkouts);
+        let actual = std::fs::read(guest.root.join("notes")).unwrap();
+        assert_eq!((actual, owner.list_holds().len()), (expected, 1), "{name}");
+    }
+}
+
+#[test]
+fn a_revert_does_not_restore_text_that_a_concurrent_prompt_has_deleted_too() {
+    for new_lines in [["", ""], ["MAIN\n", ""], ["MAIN\n", "FORK\n"]] {
+        let original = "one\ntwo\nthree\n";
+        let checkout = run_prompts(&[("start", "pass\n", original)]);
+        let fork = checkout.create_fork("side");
+        for (directory, text, new) in [(&checkout, "main", 0), (&fork, "side", 1)] {
+            let agent = directory.start_agent("claude");
+            agent.submit_prompt(text);
+            agent.run_edit(text, "auth.py", "two\n", new_lines[new]);
+        }
+        checkout.run_steps("cdg merge side || true");
+        let merged = checkout.read_file("auth.py");
+        let side = find_prompt(&checkout, "side");
+        let output = checkout.run_steps(&format!("cdg revert {side} || true"));
+        assert_eq!(checkout.read_file("auth.py"), merged, "{new_lines:?}");
+        assert!(output.contains("conflict: auth.py"), "{output}");
+        if !new_lines[1].is_empty() {
+            checkout.run_steps(&format!(
+                "cdg resolve auth.py --source side; cdg revert {side}"
+            ));
+            assert_eq!(checkout.read_file("auth.py"), original);
+        }
+    }
 }
 
 /// Runs each of `commands` in its own prompt, and reverts the prompts at `reverted_indexes`. Then a
