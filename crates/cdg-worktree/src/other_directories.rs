@@ -148,6 +148,23 @@ impl Layout {
         Ok(false)
     }
 
+    /// As [`Self::prune_thread`], for a thread that the host has deleted and that is not idle yet. It also
+    /// keeps it for an absent directory, which could not download it again.
+    pub fn prune_deleted_thread(&self, thread: &LocalThread) -> Result<bool> {
+        for ListedLayout { layout, .. } in self.list_members(thread)? {
+            if layout.is_current()? {
+                return Ok(false);
+            }
+        }
+        self.prune_thread(thread, false)
+    }
+
+    /// Returns whether this is the last thread that its directory was on, even if that is absent.
+    fn is_current(&self) -> Result<bool> {
+        let current = self.directory.load_layout(self.get_state_directory())?;
+        Ok(current.as_ref() == Some(self))
+    }
+
     /// Deletes the local copy of `thread`. Returns `false`, and keeps it, if the cluster may lack
     /// some of it, its store is open, a directory is on it, or a running turn or a recent stash began in it. An absent directory may only have moved, so
     /// it keeps what [`Directory::restore_pruned_thread`] needs.
@@ -155,7 +172,7 @@ impl Layout {
     pub fn prune_thread(&self, thread: &LocalThread, is_forced: bool) -> Result<bool> {
         let is_needed = |store: &Store| match is_forced && thread.is_deleted() {
             true => Ok(false),
-            false => store.has_unconfirmed_data(),
+            false => thread.has_unconfirmed_data(store),
         };
         let repository_directory = self.get_repository_directory();
         let lease = acquire_setup_lease(repository_directory)?;
@@ -173,8 +190,7 @@ impl Layout {
         }
         let mut directories = Vec::new();
         for ListedLayout { layout, .. } in &members {
-            let current = layout.directory.load_layout(layout.get_state_directory())?;
-            if current.as_ref() == Some(layout) {
+            if layout.is_current()? {
                 layout.prepare_pruning()?;
                 thread.save_description_in(&layout.get_thread_directory())?;
             } else {

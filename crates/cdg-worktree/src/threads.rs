@@ -179,6 +179,13 @@ impl LocalThread {
         Ok(read_json_file(&self.get_directory().join(TIMELINE_FILE_NAME))?.unwrap_or_default())
     }
 
+    /// Returns whether `store`, which is this thread's, may have something that the cluster never had. An
+    /// acknowledgement by another cluster, or from before a restore, proves nothing about this one.
+    pub fn has_unconfirmed_data(&self, store: &Store) -> Result<bool> {
+        Ok(store.has_unconfirmed_data()?
+            || self.read_timeline()? != HostStatus::load(&self.repository_directory)?.timeline)
+    }
+
     /// Claims the name, runs `sync_store` and notes its outcome. Returns the thread with its final name.
     pub fn sync(
         &self,

@@ -77,6 +77,12 @@ impl Connection {
         self.failure.0.is_some()
     }
 
+    /// Returns whether the host has answered the last attempt that the thread was deleted.
+    pub fn is_thread_deleted(&self) -> bool {
+        let last_error = (self.get_driver()).and_then(|driver| driver.get_status().last_error);
+        self.has_failed() && matches!(last_error, Some(SyncError::NotFound(_)))
+    }
+
     /// Returns whether it has no connection, or the host has refused its sync.
     pub fn is_blocked(&self) -> bool {
         match &self.state {

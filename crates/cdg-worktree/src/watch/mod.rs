@@ -248,17 +248,16 @@ impl RepositoryWatcher<'_> {
         self.connections.retain(|key, connection| {
             if self.downloading_threads.contains(key) {
                 needs_thread_check |= connection.run_tick(&mut |_| {}) || connection.has_failed();
+                finished_threads.extend(
+                    (connection.is_thread_deleted()).then(|| connection.get_thread().clone()),
+                );
                 return connection.is_uploading() && !connection.has_failed();
             }
             // After a reconnection, the cluster may be on a new timeline.
             needs_thread_check |= connection.run_tick(report);
             let is_uploading = connection.is_uploading();
-            let is_needed = is_uploading
-                || self
-                    .directories
-                    .iter()
-                    .any(|directory| directory.get_layout().get_local_thread().get_key() == key);
-            is_active |= is_uploading;
+            let is_needed = is_uploading || has_directory_on_thread(&self.directories, key);
+            is_active |= is_uploading && !connection.is_thread_deleted();
             finished_threads.extend((!is_needed).then(|| connection.get_thread().clone()));
             is_needed
         });
@@ -293,15 +292,19 @@ impl RepositoryWatcher<'_> {
             if needs_upload {
                 self.downloading_threads.remove(key);
             }
-            if thread.is_deleted()
-                && !self.connections.contains_key(key)
-                && self.layout.prune_thread(&thread, false)?
-            {
-                continue;
-            }
-            if is_idle && (synced_threads.contains(&thread) || thread.is_deleted()) {
+            // The marker of an earlier refusal does not suffice: a restore may have undone the deletion.
+            let has_answer = synced_threads.contains(&thread)
+                || (self.connections.get(key)).is_some_and(Connection::is_thread_deleted);
+            let is_obsolete = match thread.is_deleted() {
+                true => !is_unsynced && !has_directory_on_thread(&self.directories, key),
+                false => is_idle,
+            };
+            if has_answer && is_obsolete {
                 self.connections.remove(key);
-                self.layout.prune_thread(&thread, false)?;
+                match is_idle {
+                    true => self.layout.prune_thread(&thread, false)?,
+                    false => self.layout.prune_deleted_thread(&thread)?,
+                };
             } else if (is_unsynced || is_due)
                 && healthy_count < self.directories.len() + MAX_UPLOAD_COUNT
             {
@@ -312,4 +315,8 @@ impl RepositoryWatcher<'_> {
         }
         Ok(())
     }
+}
+
+fn has_directory_on_thread(directories: &[DirectoryWatcher], key: &str) -> bool {
+    (directories.iter()).any(|directory| directory.get_layout().get_local_thread().get_key() == key)
 }

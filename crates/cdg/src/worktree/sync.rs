@@ -407,7 +407,8 @@ fn sync_threads(
             );
             let result = match result {
                 Err(error) if !is_deleted => Err(error),
-                _ if should_prune || is_deleted => current.prune_thread(&thread, arguments.force),
+                _ if should_prune => current.prune_thread(&thread, arguments.force),
+                _ if is_deleted => current.prune_deleted_thread(&thread),
                 _ => Ok(false),
             };
             let error = match &result {
@@ -430,9 +431,9 @@ fn sync_threads(
 }
 
 fn describe_deleted_thread(thread: &LocalThread) -> Result<String> {
-    let reason = match thread.open_store()?.has_unconfirmed_data()? {
+    let reason = match thread.has_unconfirmed_data(&thread.open_store()?)? {
         true => {
-            "has changes that the host never had; `cdg sync --prune --force` discards it once it is unused"
+            "may have changes that the host never had; `cdg sync --prune --force` discards it once it is unused"
         }
         false => "stays while a directory, a process, a running turn or a recent stash uses it",
     };
@@ -470,7 +471,7 @@ fn download_redactions(
     let describe_result = |(thread, result): (LocalThread, _)| {
         let result = match result {
             Err(cdg_worktree::Error::Sync(SyncError::NotFound(_))) => {
-                current.prune_thread(&thread, false)
+                current.prune_deleted_thread(&thread)
             }
             // The token is for another project.
             Ok(()) | Err(cdg_worktree::Error::Sync(SyncError::Unauthorized(_))) => Ok(false),
