@@ -69,4 +69,6 @@ One run for each size, with `--no-wait`.
 - Without `--no-wait`, the command keeps the name of each searched thread, about 300 B.
 - The parts of a text of over 192 KiB get their fingerprints one search after the other, unless `--no-wait` is given.
 - Blobs in format 1 are served unsearched until their migration. A viewer that is cut off from the host keeps showing what it has.
+- A blob is rewritten and hashed once for each 256 occurrences. With 20,000 in 0.8 MB the sweep took 9 s, and with 100,000 in 4 MB 53 s, while other threads synced within 30 ms.
+  With 300,000 in 5 MB it had not ended after 90 s. Its thread is withheld meanwhile.
 - The fault harness has no check for the first stage.
