@@ -57,6 +57,30 @@ its third run was profiled. So this is no controlled comparison. Thread times ar
 The total CPU time until rejoin did not fall. About 0.2 s of it moved into the wait for the uploads, and the time after the last files part fell by as much. That costs 15 to
 50 MiB, and its effect on p99 is within the noise. The prefault and the delay stay, because rejoin time is the main target and the peak missed its own without them too.
 
+## Independent check
+
+A model that did not write these changes tested them with real processes.
+
+**The prefault ignored the storm's size.** Mergers start at 10M deltas summed over the replicas, which 15 replicas reach with 750,000 deltas. Each then grew to 192 MiB, so a
+container that had sufficed could be too small. A replica now asks a node for the sum of the announced backlogs, every 100 ms for a second, and prefaults only from 10M deltas on.
+Six replicas with 10.8M deltas still prefault. The full-size runs above predate that request. A storm of that size still peaks up to 50 MiB higher than without the prefault.
+
+| `storm --profile mixed --scale 0.05 --rpc`, one run each | Peak MiB, median; maximum |
+| --- | --- |
+| 314628cb, without the prefault and the delay | 117; 132 |
+| With both | 212; 225 |
+| With the threshold, in a debug build | 139; 153 |
+
+A guard by the cgroup's limit was not built: its usage includes the page cache, and replicas that share a limit would each see the same free memory.
+
+| Check | Result |
+| --- | --- |
+| 30 kills during a download of 2M deltas, 9 of them with a power loss; 10 downloads with 1 to 22 MiB free; on ext4 and tmpfs | Each store then completed with the reference's state hash, and passed `cdg verify`. A full disk failed the sync as `storage` |
+| 12 redactions during a download, half of them on the downloading store | No copy in any file or zstd frame |
+| State hashes and `cdg verify` on 8 full or read-only stores | The reference's state hash; at most a warning |
+| The tests of `cdg-text` with the portable prefix sum, 15,000 right views and 60,000 seeds of altered ones | All pass |
+| `preparing_a_download_leaves_only_the_earlier_chunk_for_the_read` expects one chunk read, not none | Accepted. The old test was right for the removed mechanism. The new count is exact, the texts are still compared, and a second read of the downloaded chunk fails it |
+
 ## What failed
 
 - **Prefaulting in blocks of 4 MiB.** mimalloc dedicates each 32 MiB of its arena to a size class until all of it is free, so 45 MiB were never reused. One large buffer is.

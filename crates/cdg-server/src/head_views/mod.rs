@@ -122,6 +122,10 @@ impl HeadViewService {
                 }
                 wait_for_view(&state, get_state).await
             }
+            Operation::CountBacklogDeltas => {
+                let state = self.threads.lock().get(&thread).cloned();
+                encode_json(state.map_or(0, |state| state.count_backlog_deltas()))
+            }
             Operation::Read { hash, offset } => {
                 let state = self.threads.lock().get(&thread).cloned();
                 let view = state.and_then(|state| state.views.borrow().find_view(&hash));

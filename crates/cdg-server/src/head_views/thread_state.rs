@@ -79,6 +79,13 @@ struct Demand {
     restart_time: Option<Instant>,
 }
 
+impl Demand {
+    fn count_backlog_deltas(&self) -> u64 {
+        let counts = (self.catch_ups.values()).map(|(_, catch_up)| catch_up.unacknowledged_count);
+        counts.fold(0, u64::saturating_add)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ThreadState {
     demand: Mutex<Demand>,
@@ -102,13 +109,16 @@ impl ThreadState {
         demand.catch_ups.insert(catch_up.id, (now, catch_up));
     }
 
+    /// Returns the deltas that the replicas have announced for upload.
+    pub fn count_backlog_deltas(&self) -> u64 {
+        self.demand.lock().count_backlog_deltas()
+    }
+
     /// Returns the deltas that the replicas will merge together, if the log has `log_offset` now.
     pub fn estimate_merged_count(&self, log_offset: u64) -> u64 {
         let demand = self.demand.lock();
         let catch_ups = demand.catch_ups.values().map(|(_, catch_up)| catch_up);
-        let backlog_count = (catch_ups.clone()).fold(0, |sum: u64, catch_up| {
-            sum.saturating_add(catch_up.unacknowledged_count)
-        });
+        let backlog_count = demand.count_backlog_deltas();
         let known_count = catch_ups
             .clone()
             .map(|catch_up| catch_up.acknowledged_count)

@@ -534,6 +534,8 @@ fn one_node_offers_no_view_and_a_small_catch_up_starts_no_merger() {
     };
     assert!(poll_merger(0, 0) == MergerState::Idle);
     assert!(poll_merger(1, 50_000) == MergerState::Idle);
+    let backlog_count = send_operation(&endpoint, Some(1), Operation::CountBacklogDeltas);
+    assert_eq!(backlog_count.unwrap(), "50000");
     assert!((2..20).any(|id| poll_merger(id, 50_000) != MergerState::Idle));
 }
 

@@ -43,6 +43,11 @@ impl Agreement {
         self.is_merging.iter().filter(|&&is_set| is_set).count() >= 2
     }
 
+    /// Returns the index of the first node that runs a merger.
+    pub fn find_merger(&self) -> Option<usize> {
+        self.is_merging.iter().position(|&is_set| is_set)
+    }
+
     pub fn has_requested_view(&self) -> bool {
         (self.agreed_key.as_ref().zip(self.requested_key.as_ref()))
             .is_some_and(|(agreed, requested)| agreed.has_same_files(requested))

@@ -164,8 +164,13 @@ impl Fetcher {
                 break;
             }
             self.slot.set_view_expected(has_mergers);
-            if has_mergers && std::mem::take(&mut self.should_prefault) {
-                start_heap_prefault();
+            if let Some(index) = agreement.find_merger().filter(|_| has_mergers)
+                && std::mem::take(&mut self.should_prefault)
+            {
+                let client = nodes[index].client.clone();
+                start_heap_prefault(move || {
+                    (client.lock().send_operation(Operation::CountBacklogDeltas)).ok()
+                });
             }
             let delay = start_due_requests(&mut nodes, &agreement, &sender);
             let (index, result) = match events.recv_timeout(delay) {

@@ -38,6 +38,8 @@ pub enum Operation {
         key: HeadViewKey,
         has_cursor: bool,
     },
+    /// Returns the sum of `unacknowledged_count` over the thread's recent [`CatchUp`]s.
+    CountBacklogDeltas,
     /// Returns a page of the view itself.
     Read { hash: ViewHash, offset: usize },
     /// Says that the view with `hash` differs from the replica's merge or, without `is_merged`, from
