@@ -145,3 +145,18 @@ fastest, and with views the last replicas shared the cores with the confirmation
 - The merger keeps the decoded chunks of small files, in case they grow, and copies text that it never reads. That is about a third of its memory, by the sizes of the columns.
 - A step of the confirmation merges one whole file. The largest has 23% of the view, and a request waits behind it.
 - A merger builds one version at a time, and each needs a merge of the largest file on one thread. Replicas that arrive faster than that wait, and then merge by themselves.
+
+## Independent check of the three mergers and the wait
+
+A model that did not write these changes tested them with real processes, on a thread of 2M deltas.
+
+**A short-lived process lost its report of a wrong view.** The confirmation ran when the replica was dropped, but the report had its own thread, which the exit ended.
+Dropping the replica now waits for it.
+
+| Check | Result |
+| --- | --- |
+| Mergers paused or killed, or all nodes paused, before a read of all files | The right text in 0.6 to 0.7 s, against 0.3 s without mergers. An edit did not wait |
+| The confirmation on a core with four busy processes, three runs | It ended after 3.5 to 4.3 s, against 1 s |
+| 15 runs of 30 message reads through a slow cache: no fault, the cache killed or paused, the host killed, a redaction | Every text was right; the slowest read took 1.6 s |
+| The mocks of lying nodes list only two mergers | Accepted: that forces the comparison which those tests assert. A new test has one lying node among three |
+| The two cache tests run on one node, without retries | Accepted: the bounds are equal and one attempt must meet them. The cause of their one failure is still a guess, and two caches behind relays have no process test |

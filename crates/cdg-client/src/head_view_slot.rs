@@ -1,6 +1,7 @@
 //! Passes a head view from a store's sync driver to the replicas on that store, within one process.
 
 use std::sync::Arc;
+use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
 
 use cdg_core::{HeadView, HeadViewKey};
@@ -123,11 +124,10 @@ impl HeadViewSlot {
         (state.view, state.is_expected, state.is_disabled) = (None, false, true);
     }
 
-    /// Also tells the cluster.
-    pub fn report_mismatch(&self) {
+    /// Also tells the cluster, on the returned thread.
+    pub fn report_mismatch(&self) -> Option<JoinHandle<()>> {
         self.disable_views();
-        if let Some(on_mismatch) = self.state.lock().on_mismatch.take() {
-            on_mismatch();
-        }
+        let on_mismatch = self.state.lock().on_mismatch.take()?;
+        Builder::new().spawn(on_mismatch).ok()
     }
 }

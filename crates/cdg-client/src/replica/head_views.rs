@@ -1,5 +1,6 @@
 //! Bounds the time for which a replica relies on a head view, and reports a wrong one.
 
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use cdg_core::HeadViewStatus;
@@ -53,6 +54,8 @@ pub(super) struct HeadViewMonitor {
     /// The last refresh at which no read was unconfirmed.
     confirmed_time: Option<Instant>,
     has_reported_mismatch: bool,
+    /// Sends that report to the cluster.
+    report_thread: Option<JoinHandle<()>>,
 }
 
 impl Replica {
@@ -114,7 +117,8 @@ impl Replica {
                 "the cluster's head view differs from this replica's merge and was dropped; read the \
                  files again, and check the edits that were saved since the sync began"
             );
-            self.get_store().get_head_view_slot().report_mismatch();
+            self.head_view_monitor.report_thread =
+                self.get_store().get_head_view_slot().report_mismatch();
         }
         status
     }
@@ -126,6 +130,10 @@ impl Drop for Replica {
             && let Err(error) = self.confirm_head_view()
         {
             tracing::warn!(%error, "failed to confirm the head view");
+        }
+        // The process may exit next. The request's timeout bounds the wait.
+        if let Some(thread) = self.head_view_monitor.report_thread.take() {
+            thread.join().ok();
         }
     }
 }

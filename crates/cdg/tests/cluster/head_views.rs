@@ -30,6 +30,8 @@ const FORK_COUNT: u64 = 10;
 const SPLICES_PER_FORK: u64 = 6_000;
 /// A fetch gives up sooner, so an overloaded machine needs another sync.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
+/// The mock nodes forward a report this late, as a distant cluster would receive it.
+const REPORT_DELAY: Duration = Duration::from_millis(200);
 /// The view of a file without visible characters.
 const EMPTY_FILE_VIEW: &[u8] = &[0; 5];
 
@@ -264,6 +266,9 @@ impl MockNodes {
         let HeadViewRequest {
             node_id, operation, ..
         } = serde_json::from_value(request).ok()?;
+        if matches!(operation, Operation::ReportMismatch { .. }) {
+            std::thread::sleep(REPORT_DELAY);
+        }
         let is_lying = node_id.is_some_and(|id| self.lying_ids.contains(&id));
         if let (true, Operation::Read { hash, .. }) = (is_lying, &operation) {
             let views = self.wrong_views.lock();
@@ -405,6 +410,33 @@ fn the_view_of_one_lying_node_is_reported_and_not_used() {
 }
 
 #[test]
+fn the_view_of_one_lying_node_among_three_is_never_used() {
+    let cluster = lower_threshold(start_cluster());
+    let expected = upload_forks(&cluster.get_endpoint()).read_file();
+    for lying_index in 0..3 {
+        let endpoint = cluster.get_endpoint();
+        let list_all = || Some(list_mergers(&endpoint)).filter(|mergers| mergers.len() == 3);
+        let mergers = wait_until("no node is suspected", DEFAULT_TIMEOUT, list_all).unwrap();
+        let endpoint =
+            MockNodes::start_with_mergers(&cluster, endpoint, mergers, &[lying_index], false);
+        // Either the honest nodes agree first, or the replica reports the difference.
+        let sync_until_outcome = || {
+            let count_reports = || sum_metric(&cluster, "cdg_head_view_mismatches_total");
+            let report_count = count_reports();
+            let reader = LibraryClient::sync_new_store(&endpoint, true);
+            let has_outcome = || {
+                (reader.get_status().is_available || count_reports() > report_count).then_some(())
+            };
+            wait_until("a replica compares hashes", ATTEMPT_TIMEOUT, has_outcome).ok()?;
+            Some(reader)
+        };
+        let mut reader = wait_until("a fetch ends", DEFAULT_TIMEOUT, sync_until_outcome).unwrap();
+        assert!(reader.read_file() == expected);
+        assert!(!reader.replica.confirm_head_view().unwrap().has_mismatch);
+    }
+}
+
+#[test]
 fn bytes_without_the_agreed_hash_are_read_from_the_other_node() {
     let cluster = lower_threshold(start_cluster());
     let expected = upload_forks(&cluster.get_endpoint()).read_file();
@@ -437,6 +469,34 @@ fn the_view_of_two_wrong_nodes_is_dropped_and_reported_after_the_own_merge() {
     let status = reader.get_status();
     assert!(status.has_mismatch && !status.is_available);
     wait_for_mismatch_report(&cluster);
+}
+
+#[test]
+fn dropping_a_replica_completes_the_report_of_a_wrong_view() {
+    let cluster = lower_threshold(start_cluster());
+    upload_forks(&cluster.get_endpoint());
+    let mut reader = LibraryClient::sync_with_view(&MockNodes::start(&cluster, &[0, 1], false));
+    assert_eq!(reader.read_file().0, "");
+    // A short-lived process exits at this point.
+    drop(reader.replica);
+    assert!(sum_metric(&cluster, "cdg_head_view_mismatches_total") > 0);
+}
+
+#[test]
+fn a_state_hash_saves_no_snapshot_of_a_wrong_view() {
+    let cluster = lower_threshold(start_cluster());
+    let mut writer = upload_forks(&cluster.get_endpoint());
+    let mut reader = LibraryClient::sync_with_view(&MockNodes::start(&cluster, &[0, 1], false));
+    assert_eq!(reader.read_file().0, "");
+    reader.driver.sync(DEFAULT_TIMEOUT).unwrap();
+    let head = writer.replica.get_head().unwrap();
+    let compute_hash =
+        |replica: &mut Replica| replica.get_document().compute_state_hash(&head).unwrap();
+    let expected = compute_hash(&mut writer.replica);
+    assert_eq!(compute_hash(&mut reader.replica), expected);
+    assert!(reader.get_status().has_mismatch);
+    let report = cdg_client::verify_store(reader.replica.get_store()).unwrap();
+    assert!(report.snapshot_count > 0 && !report.has_state_mismatch);
 }
 
 #[test]

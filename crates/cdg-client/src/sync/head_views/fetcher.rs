@@ -266,8 +266,7 @@ impl Fetcher {
                 tracing::warn!(%error, "failed to report a wrong head view to the cluster");
             }
         };
-        let start_report = || drop(Builder::new().spawn(report_mismatch));
-        self.slot.set_view(view, Box::new(start_report));
+        self.slot.set_view(view, Box::new(report_mismatch));
         Ok(())
     }
 }
