@@ -46,7 +46,7 @@ pub struct RetentionPolicy {
     pub timeline: u64,
     /// The time since the change for which the shard has had a host.
     pub clock_ms: u64,
-    /// The clock at the end of the last complete sweep.
+    /// The clock at the end of the last complete sweep. While it is `None`, sweeps date threads by wall clocks.
     pub swept_ms: Option<u64>,
 }
 
@@ -138,6 +138,11 @@ impl RetentionPolicy {
 
     pub(super) fn get_sweep_interval_ms(period_ms: u64) -> u64 {
         (period_ms / SWEEP_COUNT_PER_PERIOD).clamp(MIN_SWEEP_INTERVAL_MS, DAY_MS)
+    }
+
+    /// Makes each thread without a record wait for the whole period.
+    pub(super) fn end_dating(&mut self) {
+        self.swept_ms.get_or_insert(0);
     }
 
     pub(super) fn add_to_batch(&self, batch: &mut WriteBatch, project: &str) {

@@ -206,6 +206,17 @@ impl Sweeper {
         self.shards.remove(&shard);
     }
 
+    /// Returns the policy of `project` with its clock at `now_ms`, which is later than the stored one.
+    pub fn find_policy(
+        &self,
+        shard: ShardId,
+        project: &str,
+        now_ms: u64,
+    ) -> Option<RetentionPolicy> {
+        let policies = self.shards.get(&shard)?.policies.as_ref()?;
+        Some(policies.get(project)?.get_current(now_ms))
+    }
+
     pub fn finish_write(&mut self, shard: ShardId) {
         (self.shards.entry(shard)).and_modify(|state| state.pending_write_count -= 1);
     }
@@ -385,7 +396,9 @@ impl Sweeper {
             Err(_) => (state.sweep, state.due_ms) = (None, now_ms + CHECK_INTERVAL_MS),
             Ok(JobResult::Policies(policies)) => {
                 let policies = policies.into_iter();
-                let hosted = policies.map(|(project, policy)| {
+                let hosted = policies.map(|(project, mut policy)| {
+                    // Another host's clock may have stamped an upload since the change.
+                    policy.end_dating();
                     (
                         project,
                         HostedPolicy {
@@ -408,6 +421,9 @@ impl Sweeper {
                     .as_mut()
                     .and_then(|policies| policies.get_mut(&sweep.project)))
                 .expect("a sweep has a policy");
+                if context.get_unix_ms() < hosted.policy.changed_ms {
+                    hosted.policy.end_dating();
+                }
                 let (policy, mut batch) = (hosted.get_current(now_ms), WriteBatch::default());
                 (page.changed_threads.iter())
                     .for_each(|thread| policy.write_record(&mut batch, thread));

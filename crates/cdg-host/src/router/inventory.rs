@@ -31,6 +31,12 @@ impl Host {
             request => request,
         };
         let (timeline, unix_ms) = (context.get_cluster()?.timeline, context.get_unix_ms());
+        let current = match &request {
+            InventoryRequest::ListExpiring { project, .. } => {
+                self.sweeper.find_policy(shard, project, context.now_ms)
+            }
+            _ => None,
+        };
         let job = Job::new(
             shard,
             get_request_queue(connection),
@@ -65,7 +71,10 @@ impl Host {
                                     stored.map_or(0, |policy| policy.revision);
                                 Some(change.create_policy(&identity.user, timeline, unix_ms))
                             }
-                            None => stored,
+                            None => stored.map(|stored| {
+                                (current.filter(|current| current.revision == stored.revision))
+                                    .unwrap_or(stored)
+                            }),
                         };
                         let policy = (policy.filter(|policy| policy.get_active_period(timeline).is_some()))
                         .ok_or_else(|| {

@@ -124,6 +124,45 @@ fn a_dry_run_dates_threads_by_the_earlier_of_two_clocks() {
     }
 }
 
+/// Returns the time until the stored policy deletes [`THREAD`].
+fn read_remaining_ms(world: &mut World) -> u64 {
+    let request = InventoryRequest::ListExpiring {
+        project: "project".into(),
+        change: None,
+        within_ms: u64::MAX,
+        after: String::new(),
+    };
+    let shard = get_thread_shard(&parse_name(THREAD), SHARD_COUNT);
+    let response = (world.send_request(WRITER_TOKEN, request.to_request(shard))).unwrap();
+    let page: Page<ExpiringThread, String> = decode_answer(&response).unwrap();
+    page.items[0].remaining_ms
+}
+
+#[test]
+fn an_upload_before_the_first_sweep_is_not_dated_by_a_host_with_a_past_clock() {
+    let mut world = create_world();
+    upload_message(&mut world, THREAD, WRITER_TOKEN).unwrap();
+    UNIX_MS.set(START_UNIX_MS + 2 * YEAR_MS);
+    world.job_duration_ms = 300;
+    assert!(change_policy(&mut world, Some(YEAR_MS), 0));
+    world.elect_leader((world.leader + 1) % 3);
+    world.job_duration_ms = 0;
+    UNIX_MS.set(START_UNIX_MS);
+    let start_ms = world.now_ms;
+    upload_message(&mut world, THREAD, WRITER_TOKEN).unwrap();
+    world.advance_time(PERIOD_MS);
+    assert!(read_remaining_ms(&mut world) >= YEAR_MS - (world.now_ms - start_ms));
+}
+
+#[test]
+fn the_remaining_time_of_a_thread_decreases_between_two_saves_of_the_clock() {
+    let mut world = create_world();
+    upload_message(&mut world, THREAD, WRITER_TOKEN).unwrap();
+    assert!(change_policy(&mut world, Some(YEAR_MS), 0));
+    world.advance_time(PERIOD_MS);
+    assert!(read_remaining_ms(&mut world) <= YEAR_MS - PERIOD_MS);
+}
+
 #[test]
 fn a_delayed_change_does_not_undo_a_later_one_and_needs_the_admin_role() {
     let mut world = create_world();
