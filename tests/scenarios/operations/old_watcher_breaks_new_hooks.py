@@ -23,7 +23,7 @@ def compute_results():
     cluster = Cluster()
     select_release("0.3")
     files = {"a.txt": "a\n", ".gitignore": "*.key\n", "setup": 'echo "$1" > private.key\n'}
-    checkout = user_checkouts.Checkout("alice", cluster.variables, files)
+    checkout = user_checkouts.UserCheckout("alice", cluster.variables, files)
     checkout.run_cdg("enable", "--project", "web")
     checkout.send_hook("UserPromptSubmit", prompt="First")
     time.sleep(2)
