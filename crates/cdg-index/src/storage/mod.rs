@@ -330,12 +330,15 @@ impl Storage {
             drop(writer);
             verify_segments(&self.index, &inputs)?;
             let mut writer = self.writer.lock();
-            // A commit in the meantime may have dropped a segment whose records are all deleted.
-            let ids = self.index.searchable_segment_ids()?;
-            if candidate.iter().all(|id| ids.contains(id)) {
-                let merge = writer.merge(&candidate);
-                drop((writer, inputs));
-                merge.wait()?;
+            let merge = writer.merge(&candidate);
+            drop((writer, inputs));
+            if let Err(error) = merge.wait() {
+                // Any commit drops the segments whose records are all deleted, which cancels their merge.
+                let _writer = self.writer.lock();
+                let ids = self.index.searchable_segment_ids()?;
+                if candidate.iter().all(|id| ids.contains(id)) {
+                    return Err(error.into());
+                }
             }
         }
     }
@@ -383,4 +386,37 @@ fn list_search_keys(terms: &SearchTerms, content: &ThreadContent) -> Vec<String>
                 .map(|branch| Key::GitBranch.format_value(branch)),
         )
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compaction_survives_the_removal_of_a_segment_that_it_merges() {
+        const THREAD_COUNT: u64 = 8;
+        let directory = tempfile::tempdir().unwrap();
+        let storage = Storage::open(directory.path(), 1).unwrap();
+        // Each commit adds a segment, and removes the thread's previous one.
+        let write_thread = |index: u64, word_count: usize| {
+            let mut content = ThreadContent::default();
+            content.terms.words = (0..word_count).map(|n| format!("{n}-{index}")).collect();
+            let thread = format!("p/{index}").parse().unwrap();
+            assert!(storage.replace_thread(&thread, &content, || true).unwrap());
+            storage.commit_changes().unwrap();
+        };
+        (0..THREAD_COUNT).for_each(|index| write_thread(index, 20_000));
+        let count_files = || fs::read_dir(directory.path()).unwrap().count();
+        let file_count = count_files();
+        std::thread::scope(|scope| {
+            let compaction = scope.spawn(|| storage.compact_segments());
+            // A merge first creates its output files. A lock file may add one more.
+            while count_files() <= file_count + 2 && !compaction.is_finished() {
+                std::thread::yield_now();
+            }
+            write_thread(0, 1);
+            compaction.join().unwrap().unwrap();
+        });
+        assert_eq!(storage.reader.searcher().num_docs(), THREAD_COUNT);
+    }
 }
