@@ -545,8 +545,9 @@ fn small_storms_do_not_wait_for_a_large_one() {
     };
     let outcome = run_storm_in_threads(storm, &threads, start_cluster(0, |_| {}), 0, |_, _| {});
     assert_eq!(outcome.refusal_count, 0);
-    let link_ms = 2 * outcome.uploaded_bytes * 1000 / storm.link_bytes_per_second;
-    assert!(outcome.acknowledged_ms < link_ms * 3 / 2, "{outcome:?}");
+    // Several hosts share the threads, so no link carries two copies of all uploads.
+    let link_ms = outcome.uploaded_bytes * 1000 / storm.link_bytes_per_second;
+    assert!(outcome.acknowledged_ms < 2 * link_ms, "{outcome:?}");
     for &acknowledged_ms in outcome.thread_acknowledged_ms.values().skip(1) {
         assert!(
             acknowledged_ms < outcome.acknowledged_ms * 9 / 10,
