@@ -141,6 +141,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 ## Tests and measurements
 
 - [Checking the promises from outside](audit.md)
+- [Checking the promises under storms](promise-check.md)
 - [Baseline](baseline.md)
 - [How the benchmarks get and check their answers](benchmark-method.md)
 - [What the fixes after 0.3 cost](cost-of-fixes.md)
