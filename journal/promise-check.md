@@ -53,7 +53,7 @@ These are a model's verdicts on the tests that changed when [the chain was remov
 - Power loss and missing fsyncs: all disks were tmpfs on one machine.
 - Storms of full size, and every promise about time or memory.
 - Lying nodes and caches, site nodes, proxies, sign-on, the viewer and search answers.
-- A redaction inside a storm's thread, branches in a storm, and a backup or restore with caches.
+- A redaction during a storm in its thread, and a backup or restore with caches.
 - Damaged or missing objects, a bucket over HTTPS, and full disks.
 - That each download has an audit event, which a crash may lose; and that each idle thread expires.
 - Whether an append was really overtaken, or a list of parents really omitted. No metric counts either.

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 Json = dict[str, Any]
-WRITE_METHODS = ("append_message", "create_file", "edit_file")
+WRITE_METHODS = ("append_message", "create_file", "edit_file", "create_branch", "merge_branch")
 
 
 class ViolationError(Exception):
@@ -138,7 +138,7 @@ class ThreadChecker:
                 expected = {
                     write.event["result"]["message"]: write.event["parameters"]["text"]
                     for write in self.list_writes(self.get_ancestors(result["version"], event))
-                    if not write.path
+                    if write.event["method"] == "append_message"
                 }
                 actual = [(message["message"], message["text"]) for message in result["messages"]]
                 require_promise(sorted(actual) == sorted(expected.items()), "CompleteState", event)
@@ -168,7 +168,10 @@ class ThreadChecker:
         required: dict[str, int] = defaultdict(int)
         times, acknowledged = [float("-inf")], [0]
         own_masks: dict[str, int] = defaultdict(int)
+        main_mask = 0
         for index, write in enumerate(self.writes):
+            if write.event["branch"] == "main" and write.event["method"] != "create_branch":
+                main_mask |= 1 << index
             own_masks[write.event["client"]] |= 1 << index
         for event in self.events:
             client, method, result = event["client"], event["method"], event["result"]
@@ -179,10 +182,14 @@ class ThreadChecker:
                 mask = saved[client]
                 required[client] |= acknowledged[bisect.bisect_left(times, event["start"]) - 1]
             elif "version" in result and "version" not in event["parameters"]:
+                # Each fork is merged later, and is then checked as a part of `main`.
+                if event["branch"] != "main" or method == "switch_branch":
+                    continue
                 head = self.get_ancestors(result["version"], event)
-                require_promise(not saved[client] & ~head, "SavedDeltasSurvive", event)
+                require_promise(not saved[client] & main_mask & ~head, "SavedDeltasSurvive", event)
                 missing = [
-                    write.event["result"] for write in self.list_writes(required[client] & ~head)
+                    write.event["result"]
+                    for write in self.list_writes(required[client] & main_mask & ~head)
                 ]
                 require_promise(not missing, "AcknowledgedDeltasArrive", event, missing[:3])
                 # A download counts as an acknowledgement.
@@ -191,7 +198,11 @@ class ThreadChecker:
                 )
                 if method == "get_status" and event["user"] == "reader":
                     delta_count = sum(write.delta_count for write in self.list_writes(head))
-                    require_promise(result["delta_count"] == delta_count, "CausalDelivery", event)
+                    # A merge with conflicts writes an unknown number of further deltas.
+                    has_conflict = any(w.event["result"].get("conflicts") for w in self.writes)
+                    excess_count = result["delta_count"] - delta_count
+                    is_correct = excess_count >= 0 if has_conflict else excess_count == 0
+                    require_promise(is_correct, "CausalDelivery", event, excess_count)
             if mask & ~acknowledged[-1]:
                 times.append(event["end"])
                 acknowledged.append(acknowledged[-1] | mask)
@@ -264,7 +275,9 @@ def check_history(events: list[Json], retention_period_s: float) -> Counter[str]
         elif event["method"] == "redaction":
             for call in calls_by_thread[event["thread"]]:
                 if call["method"] == "list_messages" and call["start"] > event["end"]:
-                    text = call["result"]["messages"][-1]["text"]
+                    filler, text = (message["text"] for message in call["result"]["messages"])
+                    written_filler = calls_by_thread[event["thread"]][0]["parameters"]["text"]
+                    require_promise(filler == written_filler, "CompleteState", call)
                     is_erased = text.startswith("key ") and event["secret"][:8] not in text
                     require_promise(is_erased, "Erasure", call, text)
         elif event["method"] == "audit":

@@ -16,10 +16,9 @@ from checker import Json, check_history
 from deployment import CURRENT, PREVIOUS, Deployment, Service
 from falsifications import reject_falsified_histories
 from faults import Faults
+from recording import History
 from support.case import ROOT, wait_until
 from workload import RETENTION_PERIOD_S, Workload
-
-from clients import History
 
 REPORTED_METRICS = (
     *("head_views_total", "referenced_bytes_total", "leader_changes_total"),

@@ -9,9 +9,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from deployment import CURRENT, Deployment
+from recording import Client, History
 from support.case import ROOT
-
-from clients import Client, History
 
 PATHS = [f"{index}.txt" for index in range(17)]
 STORM_REPLICA_COUNT = 7
@@ -69,7 +68,8 @@ class Workload:
                 if index % 2 == 0:
                     create_files(writers[0])
                 list(pool.map(Client.sync_store, writers))
-                list(pool.map(write_backlog, replicas))
+                forks = replicas[: 2 * (index // 2 % 2)]
+                list(pool.map(write_backlog, replicas, [r in forks for r in replicas]))
                 self.storm_event.set()
                 end_event = threading.Event()
                 futures = [pool.submit(write_live_edits, writer, end_event) for writer in writers]
@@ -135,26 +135,34 @@ class Workload:
                 index += client.try_sync() is not None
 
     def run_redactions(self, generator: random.Random) -> None:
-        """Redact a text in a thread that is large and idle enough to be archived."""
+        """Redact a text in a thread that is idle enough to be archived, and may be in a cache."""
         for index in itertools.count():
             if self.stop_event.is_set():
                 return
             thread, secret = f"secret-{index}/thread", create_text(generator, 24)
             with self.open_client(generator, thread, "single") as client:
-                for text in (create_text(generator, 40_000), f"key {secret} end"):
-                    client.call_method("append_message", role="user", text=text)
+                filler = create_text(generator, generator.choice([40_000, 5_000_000]))
+                version = client.append_message([], filler)["version"]
+                client.append_message(version, f"key {secret} end")
                 client.sync_store()
-            with self.open_client(generator, f"secret-{index}/other", "single") as client:
+            with (
+                self.open_client(generator, thread, "reader") as earlier_reader,
+                self.open_client(generator, thread, "reader") as later_reader,
+                self.open_client(generator, f"secret-{index}/other", "single") as client,
+            ):
+                earlier_reader.sync_store(generator.choice(["files", "complete"]))
                 client.append_message([], "unrelated")
                 client.sync_store()
                 time.sleep(3)
                 options = ["--store", client.store, f"--text={secret}"]
-                options += ["--no-wait"] * generator.randrange(2)
+                should_wait = generator.random() < 0.5
+                options += [] if should_wait else ["--no-wait"]
                 self.deployment.require_command("redact", *options)
-            self.history.record_event("redaction", thread=thread, secret=secret)
-            with self.open_client(generator, thread, "reader") as client:
-                client.sync_store()
-                client.call_method("list_messages")
+                self.history.record_event("redaction", thread=thread, secret=secret)
+                # After `--no-wait`, a replica that has the text keeps it until the thread's search.
+                for reader in (later_reader, earlier_reader) if should_wait else (later_reader,):
+                    reader.sync_store()
+                    reader.call_method("list_messages")
 
     def read_final_state(self, generator: random.Random, thread: str) -> None:
         with self.open_client(generator, thread, "reader") as client:
@@ -182,16 +190,31 @@ def create_files(client: Client) -> None:
     client.sync_store()
 
 
-def write_backlog(client: Client) -> None:
+def write_backlog(client: Client, is_fork: bool) -> None:
     client.sync_store()
     read = client.call_method("read_files")
     version = read["version"]
+    if is_fork:
+        cause = client.append_message(version, "fork")
+        parameters = {"branch": client.name, "version": cause["version"], "cause": cause["message"]}
+        version = client.call_method("create_branch", **parameters)["version"]
+        client.branch = client.name
     for path in PATHS:
         message = client.append_message(version, create_text(client.generator, 40_000))
         length = len(read["files"][path])
         version = client.edit_file(
             path, length, message["version"], message["message"], SPLICES_PER_FILE
         )
+
+
+def merge_fork(client: Client, cause: str) -> None:
+    client.sync_store()
+    client.call_method("disconnect")
+    fork, heads = client.branch, client.call_method("get_status")["version"]
+    client.call_method("switch_branch", branch="main")
+    client.branch = "main"
+    heads += client.call_method("read_files")["version"]
+    client.call_method("merge_branch", branch=fork, cause=cause, expected_parents=heads)
 
 
 def rejoin_thread(client: Client) -> None:
@@ -201,6 +224,7 @@ def rejoin_thread(client: Client) -> None:
         time.sleep(client.generator.random())
         client.kill_process()
         client.start_process()
+        client.call_method("switch_branch", branch=client.branch)
     for until in ("files", "files", "complete"):
         client.sync_store(until)
         read, path = client.call_method("read_files"), client.generator.choice(PATHS)
@@ -213,6 +237,8 @@ def rejoin_thread(client: Client) -> None:
         length = len(read["files"][path])
         version = client.edit_file(path, length, message["version"], message["message"], 3)
         client.call_method("read_file", path=path, version=version)
+        if client.branch != "main":
+            merge_fork(client, message["message"])
     client.sync_store()
     for method in ("list_messages", "get_state_hash", "get_status"):
         client.call_method(method)

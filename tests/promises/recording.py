@@ -50,6 +50,7 @@ class Client:
         release: str = CURRENT,
     ) -> None:
         self.history, self.thread, self.user, self.release = history, thread, user, release
+        self.branch = "main"
         self.generator = random.Random(generator.random())
         self.name = f"client-{next(self.indexes)}"
         self.store, self.machine = ROOT / "stores" / self.name, generator.choice(deployment.caches)
@@ -82,8 +83,10 @@ class Client:
         self.kill_process()
         shutil.rmtree(self.store, ignore_errors=True)
 
-    def try_method(self, method: str, **parameters: Any) -> Json:
-        """Return the response, which has `result` or `error`."""
+    def try_method(
+        self, method: str, expected_parents: list[str] | None = None, **parameters: Any
+    ) -> Json:
+        """Return the response. `expected_parents` is recorded as the `version` of a merge."""
         request = {"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}
         start = time.monotonic()
         self.process.stdin.write(json.dumps(request).encode() + b"\n")
@@ -92,12 +95,19 @@ class Client:
         end = time.monotonic()
         assert line, f"{self.name} exited with {self.process.wait()} during {method}"
         response = json.loads(line)
+        if expected_parents:
+            parameters["version"] = expected_parents
         if method == "append_message":
             parameters["text"] = abbreviate_text(parameters["text"])
         result = response.get("result", {})
         for message in [result] if "role" in result else result.get("messages", []):
             message["text"] = abbreviate_text(message["text"])
-        identity = {"client": self.name, "thread": self.thread, "user": self.user}
+        identity = {
+            "client": self.name,
+            "thread": self.thread,
+            "user": self.user,
+            "branch": self.branch,
+        }
         self.history.record_event(
             method, start=start, end=end, parameters=parameters, **identity, **response
         )
