@@ -88,10 +88,13 @@ impl ObjectStorage {
             .then_some(())
         })?;
         storage.send_filer_request("POST", "", "")?;
-        // The first write creates the bucket's volumes, and concurrent ones fail meanwhile.
-        wait_until("SeaweedFS accepts writes", DEFAULT_TIMEOUT, || {
-            storage.write_object("probe", "content").ok()
-        })?;
+        // The first write starts to create the bucket's volumes, and the second waits about 20 s for the end of that.
+        // A node's upload would time out meanwhile, and still leave an object.
+        for _ in 0..2 {
+            wait_until("SeaweedFS accepts writes", DEFAULT_TIMEOUT, || {
+                storage.write_object("probe", "content").ok()
+            })?;
+        }
         storage.delete_object("probe")?;
         Ok(storage)
     }
