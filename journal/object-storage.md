@@ -74,6 +74,33 @@ Each of these changes made a protocol test fail: recalling only for archived ent
 
 An endpoint with TLS and a `prefix` was tried once, with archiving, reads, a backup and a restore. No test covers it.
 
+## Independent test
+
+A model that had not written the code ran these against three nodes and SeaweedFS on loopback, and compared what new replicas received with what was uploaded. No case lost data,
+served redacted text or reported a thread as missing.
+
+| Case | Result |
+| --- | --- |
+| `redact --text` with a refusing and a silent bucket, then a failover; five runs | Uploads were acknowledged within 20 ms, `cdg_pending_erasures` stayed above 0, and no file had the text once it was 0. |
+| **The same after a search that found 24 archived threads** | **Bug: a thread without objects was unavailable for 58 s.** The four on-demand scans each waited 10 s for the bucket. Threads with objects now have their own two workers. |
+| Garbage collection with a delay of 1 s: a drill that deletes every thread, an old disk, three paused leaders | No object in use was deleted. |
+| Swapped, truncated, empty and deleted objects | `unavailable`. Copies from a backup repaired them. |
+| The bucket is lost | A backup that lacked an object failed, and the earlier generation restored whole. The log named no thread, so nobody could delete the lost one; it now does. |
+| A thread of 64 MiB with caches, head views and files first, before and after archiving | Equal files and state hashes |
+| Three disks of 200 MiB at their reserve | Archiving went on, and freed them after its one-minute delay. |
+| **One node names another prefix** | **Bug: it archived six threads there**, while it logged that the bucket lacked objects. They were unavailable once its file was corrected. A pass now stores nothing while objects are missing, at the price of a second listing. |
+| One node has no `archive.toml` | `unavailable`, but no metric or log line told the operator. Both do now. |
+| **A syntax error in the secret's line; a password in the endpoint** | **Bug: the log had them.** An error in any TOML file now has only the line number, and such an endpoint is refused. |
+
+The check for missing objects cannot see a wrong bucket while the node's shards have no object. That would need an identifier of the bucket in the replicated state. Those objects are intact
+in the other bucket, and `cdg_archive_missing_objects` reports them when the shard's leader or the file changes.
+
+**Eight objects instead of six.** The erasure test once counted two objects too many, which was attributed to passes beside the redaction. That did not happen in 18 runs. The probable cause is in
+the test kit: SeaweedFS answers its first write at once, and blocks the next ones for about 19 s, while it creates volumes. The kit's probe was the first write. A node's upload then timed out after 10 s and still
+arrived, once for each of the test's two threads. Two other tests failed in that way. A first guess, that the probe was too small to need a volume, was wrong; the kit now writes twice.
+
+The relaxed test was right that a cut upload may leave garbage, but it bounded nothing. It now requires exactly two objects at first, and that later passes keep the thread's new object.
+
 ## What stands in the way
 
 - **Nothing ran above 205 MB of objects, or against a remote service.** The 100 ms of the table are a delay in a proxy.

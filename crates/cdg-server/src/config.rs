@@ -256,10 +256,20 @@ pub(crate) fn read_rotated_secrets(directory: &Path) -> Result<Option<MemberSecr
     exists.then(|| read_toml_file(&path)).transpose()
 }
 
+/// An error has the line number but not the line, which may hold a secret.
 pub(crate) fn read_toml_file<T: serde::de::DeserializeOwned>(
     path: &Path,
 ) -> Result<T, ServerError> {
-    toml::from_str(&read_text_file(path)?).map_err(ServerError::wrap_content(path))
+    let text = read_text_file(path)?;
+    let format_error = |mut error: toml::de::Error| {
+        error.set_input(None);
+        let message = error.to_string().trim_end().replace('\n', " ");
+        match error.span().and_then(|span| text.get(..span.start)) {
+            Some(prefix) => format!("line {}: {message}", prefix.split('\n').count()),
+            None => message,
+        }
+    };
+    (toml::from_str(&text).map_err(format_error)).map_err(ServerError::wrap_content(path))
 }
 
 pub(crate) fn write_toml_file(path: &Path, value: &impl Serialize) -> Result<(), ServerError> {

@@ -34,7 +34,7 @@ const DEFAULT_DELAYS: &str = "";
 type Check = fn(ObjectStorage);
 
 fn main() {
-    let tests: [(&str, Check); 7] = [
+    let tests: [(&str, Check); 10] = [
         (
             "idle_threads_leave_the_nodes_and_survive_a_rebuild",
             check_rebuild,
@@ -46,6 +46,18 @@ fn main() {
         (
             "missing_settings_and_bad_objects_make_a_thread_unavailable",
             check_bad_objects,
+        ),
+        (
+            "a_sweep_during_an_outage_withholds_only_archived_threads",
+            check_sweep_during_outage,
+        ),
+        (
+            "nothing_is_archived_in_a_bucket_that_lacks_objects",
+            check_other_bucket,
+        ),
+        (
+            "invalid_settings_are_reported_without_the_secret",
+            check_invalid_settings,
         ),
         ("archived_threads_are_counted_and_expire", check_retention),
         (
@@ -88,6 +100,20 @@ fn wait_for_metric(cluster: &Cluster, name: &str, expected: u64) {
         (sum_metric(cluster, name)? == expected).then_some(())
     })
     .unwrap();
+}
+
+/// Returns the log of a node that has logged `expected_text`.
+fn wait_for_log(cluster: &Cluster, expected_text: &str) -> String {
+    wait_until(
+        &format!("a node logs {expected_text:?}"),
+        DEFAULT_TIMEOUT,
+        || {
+            (0..cluster.get_node_count())
+                .filter_map(|index| fs::read_to_string(cluster.get_node(index).log_file).ok())
+                .find(|log| log.contains(expected_text))
+        },
+    )
+    .unwrap()
 }
 
 /// Uploads one message of each size, and returns all texts of the thread.
@@ -278,6 +304,7 @@ fn check_bad_objects(storage: ObjectStorage) {
     let get_path = |index| (cluster.get_node(index).config_file).with_file_name("archive.toml");
     (0..3).for_each(|index| fs::remove_file(get_path(index)).unwrap());
     expect_unavailable(&cluster, THREAD, "this node has no archive.toml");
+    wait_for_log(&cluster, "this node has no archive.toml");
     for (text, expected) in [
         (
             settings.replace("access_key_id", "# access_key_id"),
@@ -294,6 +321,99 @@ fn check_bad_objects(storage: ObjectStorage) {
         let mut command = Command::new(BINARY);
         command.args(["serve", "--config"]);
         expect_command_error(command.arg(cluster.get_node(0).config_file), expected);
+    }
+}
+
+fn check_sweep_during_outage(storage: ObjectStorage) {
+    // Each failed scan takes 10 s, so those of these threads outlast a sync's timeout on four workers.
+    const ARCHIVED_COUNT: usize = 60;
+    let cluster = Cluster::start_with_arguments(BINARY, &["--shards", "1"]).unwrap();
+    let (endpoint, secret) = (cluster.get_endpoint(), "ZQXJKVWPYB-7340195862");
+    // A search takes the newest threads first, so it does not reach this one.
+    upload_message(&endpoint, THREAD, &format!("key {secret}"));
+    for index in 0..ARCHIVED_COUNT {
+        let text = format!("zeppelin {secret} {}", generate_text(50_000));
+        upload_message(&endpoint, &format!("project/{index}"), &text);
+    }
+    let count_prompts = || {
+        let mut command = create_command(&endpoint, "search --json --limit 100 zeppelin");
+        Some(
+            run_json_command(&mut command).ok()?["prompts"]
+                .as_array()?
+                .len(),
+        )
+    };
+    wait_until("all prompts are indexed", DEFAULT_TIMEOUT, || {
+        count_prompts().filter(|&count| count == ARCHIVED_COUNT)
+    })
+    .unwrap();
+    write_settings(&cluster, &storage.format_settings(SHORT_DELAYS));
+    wait_for_metric(&cluster, "cdg_archive_objects", ARCHIVED_COUNT as u64);
+    storage.set_state(LinkState::Refusing);
+    restart_nodes(&cluster);
+
+    let mut client = Client::start(&endpoint, "project/redactor");
+    client.append_message(secret).sync_thread().unwrap();
+    let mut command = create_command(
+        &endpoint,
+        &format!("redact --no-wait --text {secret} --store"),
+    );
+    run_command(command.arg(client.store.path())).unwrap();
+    // The query requests a scan of each thread that it has found.
+    assert_eq!(count_prompts(), Some(0));
+    let expected = format!("key {}", "*".repeat(secret.len()));
+    assert_eq!(download_messages(&endpoint, THREAD), [expected]);
+}
+
+fn check_other_bucket(storage: ObjectStorage) {
+    let cluster = Cluster::start_with_arguments(BINARY, &["--shards", "1"]).unwrap();
+    upload_messages(&cluster, THREAD, &[50_000]);
+    let settings = storage.format_settings(SHORT_DELAYS);
+    write_settings(&cluster, &settings);
+    wait_for_metric(&cluster, "cdg_archive_objects", 1);
+    let names = storage.list_objects().unwrap();
+
+    write_settings(&cluster, &format!("{settings}prefix = \"other\""));
+    wait_for_metric(&cluster, "cdg_archive_missing_objects", 1);
+    upload_messages(&cluster, "project/later", &[50_000]);
+    wait_for_log(
+        &cluster,
+        "archives no thread while the bucket lacks objects",
+    );
+    wait_for_log(&cluster, THREAD);
+    assert_eq!(storage.list_objects().unwrap(), names);
+
+    write_settings(&cluster, &settings);
+    wait_for_metric(&cluster, "cdg_archive_objects", 2);
+    assert_eq!(sum_metric(&cluster, "cdg_archive_missing_objects"), Some(0));
+}
+
+fn check_invalid_settings(storage: ObjectStorage) {
+    let (cluster, settings) = (start_cluster(), storage.format_settings(DEFAULT_DELAYS));
+    let unquoted = settings.replace("\"test-secret\"", "test-secret");
+    write_settings(&cluster, &unquoted);
+    assert!(!wait_for_log(&cluster, "line 4: ").contains("test-secret"));
+    cluster.kill_node(0).unwrap();
+    for (text, expected) in [
+        (unquoted, "line 4: "),
+        (
+            settings.replace("secret_access_key", "secret"),
+            "unknown field",
+        ),
+        (
+            settings.replace("http://", "http://user:test-secret@"),
+            "user name or password",
+        ),
+    ] {
+        write_settings(&cluster, &text);
+        let mut command = Command::new(BINARY);
+        command.args(["serve", "--config"]);
+        let error = run_command(command.arg(cluster.get_node(0).config_file)).unwrap_err();
+        let error = error.to_string();
+        assert!(
+            error.contains(expected) && !error.contains("test-secret"),
+            "{error}"
+        );
     }
 }
 
@@ -335,7 +455,7 @@ fn check_erasure(storage: ObjectStorage) {
         let has_key = |key| directories.iter().any(|path| contains_bytes(path, key));
         (pointers.iter().filter(|pointer| has_key(&pointer.key))).count()
     };
-    assert_eq!(count_keys(), 2);
+    assert_eq!((count_keys(), old_names.len()), (2, 2));
     // The deletion of the archived chunks is still delayed.
     assert_eq!(search_files(&directories[0], &[secret]).len(), 1);
 
@@ -369,7 +489,7 @@ fn check_erasure(storage: ObjectStorage) {
         storage.write_object(name, "content").unwrap();
     }
     storage.set_state(LinkState::Connected);
-    // Passes that ran beside the redaction may have left further garbage.
+    // An upload that the link has cut, or whose commit was refused, leaves further garbage.
     wait_until("the thread is archived again", DEFAULT_TIMEOUT, || {
         let stored_count = sum_metric(&cluster, "cdg_archive_stored_objects_total")?;
         (stored_count >= 3 && sum_metric(&cluster, "cdg_archive_objects")? == 1).then_some(())
@@ -387,6 +507,13 @@ fn check_erasure(storage: ObjectStorage) {
     restart_nodes(&cluster);
     let messages = download_messages(&endpoint, THREAD);
     assert!(messages.len() == 2 && messages.iter().all(|text| text.starts_with("key *")));
+    // Later passes keep the thread's object.
+    upload_messages(&cluster, "project/later", &[50_000]);
+    wait_for_metric(&cluster, "cdg_archive_objects", 2);
+    let later_names = wait_until("one object is added", DEFAULT_TIMEOUT, || {
+        storage.list_objects().ok().filter(|names| names.len() == 4)
+    });
+    assert!(later_names.unwrap().is_superset(&names));
 }
 
 fn check_backup(storage: ObjectStorage) {

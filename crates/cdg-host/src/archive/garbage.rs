@@ -9,11 +9,11 @@
 
 use std::collections::BTreeSet;
 
-use cdg_wire::ShardId;
+use cdg_wire::{ShardId, ThreadName};
 
 use super::pointer::ObjectName;
 use super::reads::visit_pointers;
-use crate::keys::GARBAGE_BOUNDS;
+use crate::keys::{GARBAGE_BOUNDS, parse_thread_name};
 use crate::store::{ReadError, ShardReader, WriteBatch};
 
 /// The result of comparing the bucket with one shard.
@@ -25,8 +25,8 @@ pub struct GarbagePlan {
     pub pointer_count: usize,
     /// The plaintext size of the objects with a pointer.
     pub referenced_bytes: u64,
-    /// The objects that have a pointer, and that the bucket did not list.
-    pub missing_names: Vec<ObjectName>,
+    /// The objects that have a pointer, and that the bucket did not list, each with its thread.
+    pub missing_objects: Vec<(ObjectName, Option<ThreadName>)>,
 }
 
 fn build_mark_key(name: ObjectName) -> Vec<u8> {
@@ -53,11 +53,11 @@ impl GarbagePlan {
         delay_ms: u64,
     ) -> Result<Self, ReadError> {
         let mut plan = Self::default();
-        visit_pointers(reader, shard, |pointer| {
+        visit_pointers(reader, shard, |key, pointer| {
             plan.pointer_count += 1;
             plan.referenced_bytes += pointer.byte_count as u64;
             if !names.remove(&pointer.name) && pointer.name.term <= term {
-                plan.missing_names.push(pointer.name);
+                (plan.missing_objects).push((pointer.name, parse_thread_name(key)));
             }
         })?;
         // A later leader may be about to commit the pointers of the others.
@@ -122,7 +122,10 @@ mod tests {
         let plan = apply_plan(shards, &names, 1100);
         assert_eq!(plan.expired_names, names[..2]);
         assert_eq!((plan.pointer_count, plan.referenced_bytes), (1, 7));
-        assert_eq!(apply_plan(shards, &[], 1100).missing_names, names[3..]);
+        assert_eq!(
+            apply_plan(shards, &[], 1100).missing_objects,
+            [(names[3], "p/t".parse().ok())]
+        );
         shards.apply(0, &removal);
         assert_eq!(apply_plan(shards, &names[2..], 1200).expired_names, []);
         assert_eq!(

@@ -18,4 +18,4 @@ pub(crate) mod recall;
 pub(crate) use self::candidates::write_pointer;
 pub use self::candidates::{Candidate, IdlePage, IdleThread, SourceRange, StoredObject};
 pub use self::pointer::{LogRange, ObjectId, ObjectName, ObjectPointer};
-pub use self::reads::{is_archived_range, is_pointer_key, visit_pointers};
+pub use self::reads::{has_objects, is_archived_range, is_pointer_key, visit_pointers};

@@ -24,11 +24,11 @@ pub fn is_archived_range(batch: &WriteBatch, start: &[u8]) -> bool {
             .any(|&moved| kind.and_then(<[u8]>::first) == Some(&(moved as u8)))
 }
 
-/// Visits all pointers of `shard`.
+/// Visits all pointers of `shard`, each after its storage key.
 pub fn visit_pointers(
     reader: &mut dyn ShardReader,
     shard: ShardId,
-    visit: impl FnMut(ObjectPointer),
+    visit: impl FnMut(&[u8], ObjectPointer),
 ) -> Result<(), ReadError> {
     scan_pointers(reader, shard, POINTER_BOUNDS.0..POINTER_BOUNDS.1, visit)
 }
@@ -37,11 +37,11 @@ fn scan_pointers(
     reader: &mut dyn ShardReader,
     shard: ShardId,
     keys: Range<&[u8]>,
-    mut visit: impl FnMut(ObjectPointer),
+    mut visit: impl FnMut(&[u8], ObjectPointer),
 ) -> Result<(), ReadError> {
     let mut result = Ok(());
-    reader.scan(shard, keys.start, keys.end, &mut |_, value| {
-        result = ObjectPointer::decode(&value).map(&mut visit);
+    reader.scan(shard, keys.start, keys.end, &mut |key, value| {
+        result = ObjectPointer::decode(&value).map(|pointer| visit(key, pointer));
         result.is_ok()
     })?;
     Ok(result?)
@@ -55,11 +55,20 @@ pub(crate) fn list_pointers(
 ) -> Result<Vec<ObjectPointer>, ReadError> {
     let [start, end] = [0, u32::MAX].map(|number| build_pointer_key(thread, number));
     let mut pointers = Vec::new();
-    scan_pointers(reader, shard, &start..&end, |pointer| {
+    scan_pointers(reader, shard, &start..&end, |_, pointer| {
         pointers.push(pointer)
     })?;
     pointers.sort_unstable_by_key(|pointer| pointer.range.end_offset);
     Ok(pointers)
+}
+
+/// Returns whether a download of `thread` may need the bucket.
+pub fn has_objects(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+    thread: &ThreadName,
+) -> Result<bool, ReadError> {
+    Ok(!list_pointers(reader, shard, thread)?.is_empty())
 }
 
 /// Reads the bytes `range` of the object `number` of `thread`, unless its pointer is erased.

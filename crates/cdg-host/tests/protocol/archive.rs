@@ -25,7 +25,7 @@ fn get_shard() -> ShardId {
 
 fn list_pointers(world: &World) -> Vec<ObjectPointer> {
     let (mut pointers, reader) = (Vec::new(), &mut &world.nodes[world.leader].shards);
-    visit_pointers(reader, get_shard(), |pointer| pointers.push(pointer)).unwrap();
+    visit_pointers(reader, get_shard(), |_, pointer| pointers.push(pointer)).unwrap();
     pointers
 }
 

@@ -1,6 +1,9 @@
 //! A leader's periodic pass: it moves idle threads to the bucket, and then deletes unreferenced objects.
 //!
 //! The two steps never overlap, so no object that this node may still commit is taken for garbage.
+//!
+//! Invariant: a pass stores objects only in a bucket that lists all objects of the shards that this node leads.
+//! Any other bucket is not the cluster's, or loses objects, and the nodes would give up their copies for it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -29,6 +32,8 @@ const CONCURRENT_THREAD_COUNT: usize = 4;
 const MAX_LISTED_THREAD_COUNT: usize = 200_000;
 /// A healthy shard's replicas have all fsynced what was committed this long ago.
 const HEALTH_DELAY: Duration = Duration::from_secs(3);
+/// For one shard and pass.
+const MAX_LOGGED_MISSING_COUNT: usize = 10;
 
 /// The time of a thread's last upload, and its name.
 type ActivityKey = (u64, ThreadName);
@@ -62,7 +67,7 @@ pub(crate) async fn run_passes(archive: Arc<Archive>, inbox: Arc<Inbox>, shard_c
             tracing::warn!(%error, "a request to object storage failed; the pass will be repeated");
             archive.counters.archive_errors.increment();
         }
-        (end_time, is_complete) = (Instant::now(), result.is_ok());
+        (end_time, is_complete) = (Instant::now(), matches!(result, Ok(true)));
     }
 }
 
@@ -72,12 +77,17 @@ fn get_unix_ms() -> u64 {
 
 impl Pass<'_> {
     /// Fails only for the bucket. A shard or a thread that cannot be read waits for the next pass.
-    async fn run(&self) -> object_store::Result<()> {
+    /// Returns `false` if missing objects have prevented archiving.
+    async fn run(&self) -> object_store::Result<bool> {
         let idle_ms = (self.bucket.settings.idle_seconds.get()).saturating_mul(1000);
         let max_activity_ms = get_unix_ms().saturating_sub(idle_ms);
         let mut after = None;
         loop {
-            let threads = self.list_idle_threads(max_activity_ms, after).await;
+            let threads = self.list_idle_threads(max_activity_ms, after.clone()).await;
+            if after.is_none() && !threads.is_empty() && self.has_missing_objects().await? {
+                tracing::error!("this node archives no thread while the bucket lacks objects");
+                return self.collect_garbage().await.map(|()| false);
+            }
             let last_key = threads.keys().nth(MAX_LISTED_THREAD_COUNT - 1).cloned();
             let archive_thread = |((_, name), gaps)| self.archive_thread(name, gaps);
             (stream::iter(threads).map(Ok))
@@ -85,7 +95,7 @@ impl Pass<'_> {
                 .await?;
             after = last_key;
             if after.is_none() {
-                return self.collect_garbage().await;
+                return self.collect_garbage().await.map(|()| true);
             }
         }
     }
@@ -204,30 +214,45 @@ impl Pass<'_> {
         receiver.await.ok()
     }
 
+    /// Compares the bucket with `shard`, and returns the term too. Returns `None` unless this node leads it throughout.
+    async fn read_plan(&self, shard: ShardId) -> object_store::Result<Option<(u64, GarbagePlan)>> {
+        let Some(term) = self.get_term(shard).await else {
+            return Ok(None);
+        };
+        let names = self.bucket.list_objects(shard).await?;
+        let delay_ms = (self.bucket.settings.deletion_delay_seconds.get()).saturating_mul(1000);
+        let plan = self.inbox.read_shard(shard, move |reader| {
+            GarbagePlan::read(reader, shard, term, names, get_unix_ms(), delay_ms)
+        });
+        let plan = plan.await.ok();
+        let is_leader = self.get_term(shard).await == Some(term);
+        Ok(plan.filter(|_| is_leader).map(|plan| (term, plan)))
+    }
+
+    async fn has_missing_objects(&self) -> object_store::Result<bool> {
+        for shard in 0..self.shard_count {
+            let plan = self.read_plan(shard).await?;
+            if plan.is_some_and(|(_, plan)| !plan.missing_objects.is_empty()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     async fn collect_garbage(&self) -> object_store::Result<()> {
         let (mut inventory, mut deletions) = (ArchiveInventory::default(), Vec::new());
         for shard in 0..self.shard_count {
-            let Some(term) = self.get_term(shard).await else {
+            let Some((term, plan)) = self.read_plan(shard).await? else {
                 continue;
             };
-            let names = self.bucket.list_objects(shard).await?;
-            let delay_ms = (self.bucket.settings.deletion_delay_seconds.get()).saturating_mul(1000);
-            let plan = self.inbox.read_shard(shard, move |reader| {
-                GarbagePlan::read(reader, shard, term, names, get_unix_ms(), delay_ms)
-            });
-            let Ok(plan) = plan.await else { continue };
-            if self.get_term(shard).await != Some(term) {
-                continue;
-            }
             inventory.object_count += plan.pointer_count as u64;
             inventory.byte_count += plan.referenced_bytes;
-            inventory.missing_count += plan.missing_names.len() as u64;
-            if let Some(&name) = plan.missing_names.first() {
-                let (example, count) = (
-                    self.bucket.build_path(shard, name),
-                    plan.missing_names.len(),
-                );
-                tracing::error!(shard, count, %example, "the bucket lacks objects");
+            let count = plan.missing_objects.len();
+            inventory.missing_count += count as u64;
+            for (name, thread) in plan.missing_objects.iter().take(MAX_LOGGED_MISSING_COUNT) {
+                let object = self.bucket.build_path(shard, *name);
+                let thread = thread.as_ref().map(ThreadName::as_str);
+                tracing::error!(shard, count, %object, thread, "the bucket lacks objects");
             }
             if self.write_marks(shard, plan.mark_changes).await.is_ok()
                 && !plan.expired_names.is_empty()

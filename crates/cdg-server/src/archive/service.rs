@@ -117,7 +117,8 @@ impl Archive {
             if let Err(error) = &result
                 && !had_error
             {
-                tracing::error!(%error, "kept the previous settings of object storage");
+                let cause = std::error::Error::source(error).map(ToString::to_string);
+                tracing::error!(%error, cause, "kept the previous settings of object storage");
             }
             had_error = result.is_err();
         }
@@ -163,7 +164,11 @@ impl Archive {
             {
                 return Err(NO_ANSWER.to_owned());
             }
-            let result = bucket?.read_range(shard, name, range).await;
+            let bucket = bucket.inspect_err(|error| {
+                tracing::warn!(%error, "failed to read from object storage");
+                counters.archive_errors.increment();
+            })?;
+            let result = bucket.read_range(shard, name, range).await;
             counters.archive_reads.increment();
             counters
                 .archive_read_bytes

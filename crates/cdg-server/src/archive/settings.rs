@@ -53,6 +53,10 @@ impl ArchiveSettings {
     }
 
     fn check(&self) -> Result<(), String> {
+        // Logs and errors name the endpoint.
+        if self.endpoint.contains('@') {
+            return Err("endpoint must not contain a user name or password".to_owned());
+        }
         let endpoint = self.endpoint.parse::<ureq::http::Uri>();
         if !endpoint.is_ok_and(|uri| {
             matches!(uri.scheme_str(), Some("http" | "https")) && uri.query().is_none()

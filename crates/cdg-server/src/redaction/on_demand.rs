@@ -1,10 +1,13 @@
 //! Scans the threads that a download or an index query waits for, ahead of the sweep.
+//!
+//! Invariant: no thread without objects waits for the bucket. So those with objects have their own queue and workers.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cdg_host::Sweep;
+use cdg_host::archive::has_objects;
 use cdg_wire::{Refusal, ShardId, ThreadName, get_thread_shard};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -12,6 +15,7 @@ use tokio::sync::{Notify, Semaphore};
 use super::scanner::{ScanContext, Scanner};
 
 const WORKER_COUNT: usize = 4;
+const ARCHIVE_WORKER_COUNT: usize = 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const WORKER_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A thread whose scan has failed cannot be requested for this long.
@@ -19,18 +23,40 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Further requests are dropped. A waiting client repeats its own.
 const MAX_REQUEST_COUNT: usize = 16_384;
 
-#[derive(Default)]
-struct Requests {
-    queue: VecDeque<ThreadName>,
-    /// The queued threads, those that are being scanned, and those that have just failed.
-    threads: HashSet<ThreadName>,
+struct ThreadQueue {
+    threads: Mutex<VecDeque<ThreadName>>,
+    /// One for each of `threads`.
+    permits: Semaphore,
+}
+
+impl ThreadQueue {
+    fn new() -> Self {
+        Self {
+            threads: Mutex::default(),
+            permits: Semaphore::new(0),
+        }
+    }
+
+    fn push_thread(&self, thread: ThreadName) {
+        self.threads.lock().push_back(thread);
+        self.permits.add_permits(1);
+    }
+
+    /// Returns `None` if the queue stays empty for `timeout`.
+    async fn pop_thread(&self, timeout: Duration) -> Option<ThreadName> {
+        let permit = tokio::time::timeout(timeout, self.permits.acquire()).await;
+        permit.ok()?.ok()?.forget();
+        self.threads.lock().pop_front()
+    }
 }
 
 pub(super) struct OnDemandScan {
     context: Arc<ScanContext>,
-    requests: Mutex<Requests>,
-    /// One for each queued thread.
-    permits: Semaphore,
+    /// The queued threads, those that are being scanned, and those that have just failed.
+    requested_threads: Mutex<HashSet<ThreadName>>,
+    /// Its workers pass the threads that have objects to `archive_queue`.
+    queue: ThreadQueue,
+    archive_queue: ThreadQueue,
     scan_ended: Notify,
 }
 
@@ -57,15 +83,16 @@ impl OnDemandScan {
     pub fn new(context: Arc<ScanContext>) -> Self {
         Self {
             context,
-            requests: Mutex::default(),
-            permits: Semaphore::new(0),
+            requested_threads: Mutex::default(),
+            queue: ThreadQueue::new(),
+            archive_queue: ThreadQueue::new(),
             scan_ended: Notify::new(),
         }
     }
 
     pub async fn scan_forever(self: Arc<Self>) {
-        for _ in 0..WORKER_COUNT {
-            tokio::spawn(self.clone().run_worker());
+        for index in 0..WORKER_COUNT + ARCHIVE_WORKER_COUNT {
+            tokio::spawn(self.clone().run_worker(index >= WORKER_COUNT));
         }
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -75,35 +102,44 @@ impl OnDemandScan {
     }
 
     fn request_scans(&self, threads: impl IntoIterator<Item = ThreadName>) {
-        let mut requests = self.requests.lock();
+        let mut requested = self.requested_threads.lock();
         for thread in threads {
-            if requests.threads.len() < MAX_REQUEST_COUNT && requests.threads.insert(thread.clone())
-            {
-                requests.queue.push_back(thread);
-                self.permits.add_permits(1);
+            if requested.len() < MAX_REQUEST_COUNT && requested.insert(thread.clone()) {
+                self.queue.push_thread(thread);
             }
         }
     }
 
-    async fn run_worker(self: Arc<Self>) {
+    /// After an error it returns `false`, and the scan reports that error.
+    async fn is_archived(&self, thread: ThreadName) -> bool {
+        let shard = get_thread_shard(&thread, self.context.config.shard_count);
+        let read = (self.context.inbox)
+            .read_shard(shard, move |reader| has_objects(reader, shard, &thread));
+        read.await == Ok(true)
+    }
+
+    async fn run_worker(self: Arc<Self>, is_archive_worker: bool) {
         let mut scanner = Scanner::new(self.context.clone());
+        let queue = match is_archive_worker {
+            true => &self.archive_queue,
+            false => &self.queue,
+        };
         loop {
-            let Ok(Ok(permit)) =
-                tokio::time::timeout(WORKER_IDLE_TIMEOUT, self.permits.acquire()).await
-            else {
+            let Some(thread) = queue.pop_thread(WORKER_IDLE_TIMEOUT).await else {
                 scanner.stop_worker();
                 continue;
             };
-            permit.forget();
-            let thread = self.requests.lock().queue.pop_front();
-            let thread = thread.expect("each permit has a queued thread");
+            if !is_archive_worker && self.is_archived(thread.clone()).await {
+                self.archive_queue.push_thread(thread);
+                continue;
+            }
             let (result, scan) = (scanner.cover_thread(&thread).await, self.clone());
             tokio::spawn(async move {
                 if let Err(error) = result {
                     tracing::warn!(%thread, %error, "a thread is not served, because its scan for redacted text failed");
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
-                scan.requests.lock().threads.remove(&thread);
+                scan.requested_threads.lock().remove(&thread);
                 scan.scan_ended.notify_waiters();
             });
         }
@@ -130,7 +166,8 @@ impl OnDemandScan {
         let wait = async {
             loop {
                 let scan_ended = self.scan_ended.notified();
-                if !(uncovered.iter()).any(|thread| self.requests.lock().threads.contains(thread)) {
+                if !(uncovered.iter()).any(|thread| self.requested_threads.lock().contains(thread))
+                {
                     return;
                 }
                 scan_ended.await;
