@@ -1,7 +1,7 @@
 //! Turns a scan of the disk into the changes that may be spooled: complete files, in the form that
 //! git would commit, together with the state of the repository at the same moment.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use cdg_delta::FileMode;
@@ -210,6 +210,7 @@ impl Capture {
                 continue;
             }
             let mut delayed_paths = self.list_unsettled_moves(&scan, is_urgent)?;
+            delayed_paths.append(&mut self.list_unsettled_inode_moves(&scan)?);
             delayed_paths.append(&mut admission.delayed_paths);
             let has_concurrent_rename = scan.has_concurrent_rename;
             let state = self.select_changes(scan, &rules, delayed_paths)?;
@@ -295,6 +296,40 @@ impl Capture {
         let changes =
             changes.filter(|change| change.file.is_none() || (!is_urgent && is_new(change)));
         Ok(changes.map(|change| change.path.clone()).collect())
+    }
+
+    /// Lists both paths of each inode that has moved, if one of them is being written or is part of
+    /// another such move. They wait also in an urgent scan, because no later one can pair a recorded half.
+    fn list_unsettled_inode_moves(&self, scan: &Scan) -> Result<BTreeSet<String>> {
+        let changes = scan.changes.iter();
+        let sources: HashMap<_, _> = (changes.clone())
+            .filter_map(|change| Some((change.old_entry?.identity?, change)))
+            .collect();
+        let mut linked_changes = BTreeMap::<_, Vec<_>>::new();
+        for target in changes.clone().filter(|change| change.file.is_some()) {
+            if let Some(entry) = scan.find_entry(&target.path)
+                && let Some(&source) = entry.identity.and_then(|identity| sources.get(&identity))
+                && target.old_entry.and_then(|old| old.identity) != entry.identity
+            {
+                linked_changes.entry(&source.path).or_default().push(target);
+                linked_changes.entry(&target.path).or_default().push(source);
+            }
+        }
+        let mut paths = BTreeSet::new();
+        if linked_changes.is_empty() {
+            return Ok(paths);
+        }
+        let (delay_counts, root) = (self.load_delay_counts()?, self.open_root()?);
+        let mut pending_changes = Vec::from_iter(changes.filter(|change| {
+            linked_changes.contains_key(&change.path)
+                && delay_counts.get(&change.path) != Some(&MAX_DELAY_COUNT)
+                && !change.is_settled(&root)
+        }));
+        while let Some(change) = pending_changes.pop() {
+            paths.insert(change.path.clone());
+            pending_changes.extend(linked_changes.remove(&change.path).unwrap_or_default());
+        }
+        Ok(paths)
     }
 
     /// Git removes files before it writes the index that explains why. Lists the removals of `scan`

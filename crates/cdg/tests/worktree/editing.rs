@@ -5,7 +5,7 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 
 use serde_json::json;
 
-use crate::fixture::{Checkout, TAX_SOURCE};
+use crate::fixture::{Checkout, OpenFile, TAX_SOURCE};
 
 #[test]
 fn saving_by_rename_or_through_a_backup_is_one_edit() {
@@ -215,12 +215,7 @@ fn a_move_stays_one_change_while_one_of_its_files_is_open() {
     for open_path in ["moved.py", "tax.py"] {
         let checkout = Checkout::create_thread();
         checkout.rename_file("tax.py", "moved.py");
-        let mut options = std::fs::File::options();
-        let file = options
-            .create(true)
-            .append(true)
-            .open(checkout.root.join(open_path))
-            .unwrap();
+        let file = OpenFile::open(&checkout.root.join(open_path));
         checkout.run_shell(&format!("echo pass >> {open_path}"));
         checkout.start_agent("claude").submit_prompt("Unrelated");
         drop(file);
@@ -230,5 +225,27 @@ fn a_move_stays_one_change_while_one_of_its_files_is_open() {
             "{open_path}"
         );
         assert!(checkout.get_blame("moved.py:1:1")["moved_by"].is_null());
+    }
+}
+
+#[test]
+fn a_command_does_not_split_a_move_while_one_of_its_files_is_open() {
+    for (script, open_path) in [
+        ("mv tax.py moved.py", "tax.py"),
+        ("mv tax.py moved.py", "moved.py"),
+        ("mv tax.py moved.py; mv old.txt tax.py", "tax.py"),
+    ] {
+        let checkout = Checkout::create_thread();
+        checkout.write_file("old.txt", "old\n");
+        checkout.run_cdg("status");
+        checkout.run_shell(&format!("{script}; echo unrelated > new.txt"));
+        let file = OpenFile::open(&checkout.root.join(open_path));
+        checkout.run_shell(&format!("echo pass >> {open_path}"));
+        // The command still records a file that is no part of the move.
+        checkout.assert_unexplained("new.txt:1:1");
+        drop(file);
+        let blame = checkout.get_blame("moved.py:1:1");
+        assert_eq!(blame["author"], "git", "{script}, {open_path}");
+        assert!(blame["moved_by"].is_null(), "{script}, {open_path}");
     }
 }

@@ -35,6 +35,29 @@ pub fn save_file(path: &Path, content: impl AsRef<[u8]>) -> std::io::Result<()> 
     (output.status.success().then_some(())).ok_or_else(|| std::io::Error::other(message))
 }
 
+/// A child process that has a file open for appending until this is dropped. As with [`save_file`],
+/// no other test's child can inherit the descriptor.
+pub struct OpenFile(Child);
+
+impl OpenFile {
+    pub fn open(path: &Path) -> Self {
+        let mut command = Command::new("sh");
+        (command.args(["-c", r#"exec 3>> "$0"; echo; read line"#])).arg(path);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut file = Self(command.spawn().unwrap());
+        let mut lines = BufReader::new(file.0.stdout.take().unwrap()).lines();
+        assert!(lines.next().is_some(), "cannot open {path:?}");
+        file
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
 /// Returns `true`, and reports the test as skipped, unless the shell `command` succeeds here.
 pub fn skip_without(command: &str) -> bool {
     let is_missing = run_command(Command::new("sh").args(["-c", command])).is_err();
