@@ -55,6 +55,41 @@ that inference. Ending a conflict only by a record of what its user saw would re
 
 The postconditions do not cover [`crossed_merge_revives_discarded_line`](bugs/crossed_merge_revives_discarded_line.md), which is a needless conflict and no missing one.
 
+## Review
+
+A model that wrote none of the above reviewed it, and diagnosed the twelve open seeds. Its own changes have no review.
+
+**The reference model.** Each new rule only lists a conflict or keeps one open, and none changes a text. `model_lost_lines.rs` has its own data structures, but follows the engine's steps and
+constants, so it finds errors of indexing and none of the rule. Only the ledger checks the rule independently. The data model lacked two of its conditions, and now has them.
+
+**The binary.** In 13 races of two RPC clients, both agreed, and a replica of 0.3.1 had the same state hash. That release lists no lost line; its store lists it after the upgrade.
+A resolution of a `rename` conflict can replace a concurrent rename or keep a concurrently removed file, but always with a new conflict. Eleven flows of a worktree with removed, restored or recreated files had no conflict.
+The rule for lost lines has a cost: offline deletions of an equal logging line from two short functions conflict, where git has no conflict.
+
+| Invariant | Seeds |
+| --- | --- |
+| A copy of a line stays a copy when another actor extends it | 25143473 |
+| A check compares a deleted line whole, even if a concurrent insertion splits it | 27179300 |
+| A resolution or a check settles two edits only while the third side's text that it saw is there | 23175300, 25039766, 27120348 |
+| An insertion beside a region corrects nothing, so neither does its deletion | 25028396 |
+
+| Suspected error of the ledger | Verdict |
+| --- | --- |
+| 21049041, 24016716 | Error. Removing one file counted as a write of another file's mode. |
+| 25153543 | Error. Renaming one file replaced the path that a user had given another. |
+| 23175300 | No error. No user accepted both copies, and git has a conflict there. |
+
+The ledger's correction is one rule: a write replaces no value of another file that its writer left unchanged. With the tree's postconditions switched off, the corrected ledger
+still reports the overridden path or mode of 11008534, 12024844 and 25108447.
+
+| Seeds from | Histories | Violations |
+| --- | --- | --- |
+| 31,000,000, with a first form of the ledger's correction | 40,000 | 0 |
+| 32,000,000 | 60,000 | 0 |
+| 33,000,000 | 100,000 | 2, which the earlier engine has too |
+
+The rate of 1 in 100,000 is no measurable gain. Of the merges of clean sides, 26.7% conflict, as before. Three of the twelve seeds and the two new ones [stay open](bugs/rare_merge_histories_lose_edits.md).
+
 ## First pages
 
 CPU time in ms of the first process after a download, at 1x. Release builds without LTO ran alternately on an otherwise idle 32-core machine, with nine histories and two runs of

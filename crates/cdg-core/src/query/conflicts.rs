@@ -17,9 +17,9 @@ use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
 use crate::{Conflict, ConflictKind, Document, Error, Result, Source, Unit};
 
-const OVERLAP_INDEX_NAME: &str = "overlaps-9";
+const OVERLAP_INDEX_NAME: &str = "overlaps-10";
 /// Whether each file has an overlap. It is far smaller than the overlaps themselves.
-const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-8";
+const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-9";
 
 /// The result of [`Document::check_paths`]. All other paths have no conflict.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

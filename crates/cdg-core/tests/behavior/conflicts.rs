@@ -548,3 +548,60 @@ fn unchecked_deletions_of_one_copy_of_a_line_are_no_conflict() {
     fixture.edit_at(&base, (29, 10, ""));
     assert_eq!(list_conflicts(&mut fixture), []);
 }
+
+#[test]
+fn unchecked_deletions_of_a_line_and_of_its_extended_copy_are_a_conflict() {
+    for are_copies_concurrent in [true, false] {
+        let mut fixture = Fixture::with_text("first\nsecond\nthird\n");
+        let base = fixture.get_head();
+        fixture.edit_head((19, 0, "import os\n"));
+        let version = if are_copies_concurrent {
+            base
+        } else {
+            fixture.get_head()
+        };
+        fixture.edit_at(&version, (0, 0, "import os\n"));
+        fixture.writer = cdg_core::Writer::new(cdg_graph::ActorId(2), "amara", "main");
+        fixture.edit_head((9, 0, ", re"));
+        let base = fixture.get_head();
+        fixture.edit_head((33, 10, ""));
+        fixture.edit_at(&base, (0, 14, ""));
+        assert_eq!(fixture.read_text("a"), "first\nsecond\nthird\n");
+        let conflict_count = list_conflicts(&mut fixture).len();
+        assert_eq!(conflict_count, usize::from(are_copies_concurrent));
+    }
+}
+
+#[test]
+fn a_resolution_does_not_cover_a_concurrent_deletion_of_a_third_side() {
+    let mut fixture = Fixture::with_text("a0\n");
+    let base = fixture.get_head();
+    fixture.edit_head((3, 0, "third\n"));
+    let third_side = fixture.get_head();
+    fixture.edit_at(&base, (0, 3, ""));
+    fixture.edit_at(&base, (2, 0, "+b"));
+    (fixture.write(|writes| writes.resolve_conflicts("a"))).unwrap();
+    assert_eq!(fixture.read_text("a"), "+bthird\n");
+    assert_eq!(list_conflicts(&mut fixture), []);
+    fixture.edit_at(&third_side, (3, 6, ""));
+    assert_eq!(fixture.read_text("a"), "+b");
+    assert_eq!(list_conflicts(&mut fixture).len(), 1);
+    (fixture.write(|writes| writes.resolve_conflicts("a"))).unwrap();
+    assert_eq!(list_conflicts(&mut fixture), []);
+}
+
+#[test]
+fn inserting_and_deleting_an_adjacent_line_does_not_end_a_conflict() {
+    let mut fixture = Fixture::with_text("first\nlast\n");
+    fixture.create_branch("subagent");
+    fixture.edit_head((6, 0, "source\n"));
+    fixture.writer.set_branch("main");
+    fixture.edit_head((6, 0, "target\n"));
+    (fixture.write(|writes| writes.merge_branch("subagent"))).unwrap();
+    for splice in [(20, 0, "debug\n"), (20, 6, "")] {
+        fixture.edit_head(splice);
+        assert_eq!(list_conflicts(&mut fixture).len(), 1, "{splice:?}");
+    }
+    fixture.edit_head((13, 7, ""));
+    assert_eq!(list_conflicts(&mut fixture), []);
+}

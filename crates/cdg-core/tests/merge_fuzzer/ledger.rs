@@ -1,4 +1,4 @@
-//! What users did, and the states that this permits. It knows nothing of deltas, diffs or file IDs.
+//! What users did, and the states that this permits. It knows nothing of deltas or diffs.
 //!
 //! Each insertion adds a new *word*: a whole line, or the end of one. A word must be absent if each of its insertions precedes a deletion,
 //! and present if no deletion can refer to one of them. A merge that unites two equal insertions makes
@@ -6,6 +6,8 @@
 //! taken for its earlier copy too.
 
 use std::collections::{BTreeMap, BTreeSet};
+
+use cdg_delta::FileId;
 
 /// A set of transactions, by index, with all their ancestors.
 pub type Version = u128;
@@ -47,6 +49,10 @@ struct RegisterWrite {
     value: Option<String>,
     /// Whether it is a file's creation after a removal, which replaces no other write.
     is_recreation: bool,
+    /// The files that have got `value`, or that are removed.
+    files: Vec<FileId>,
+    /// The files of that name whose values the writer has left unchanged. It replaces no write of them.
+    unchanged_files: Vec<FileId>,
 }
 
 #[derive(Default)]
@@ -60,6 +66,8 @@ pub struct Ledger {
     /// The lines that a user has written or seen. Any other line mixes concurrent edits.
     pub known_lines: BTreeSet<String>,
     registers: BTreeMap<String, Vec<RegisterWrite>>,
+    /// For a file that a user has created as an exact copy, the one that it replaces.
+    pub replaced_files: BTreeMap<FileId, FileId>,
 }
 
 pub fn list_transactions(version: Version) -> impl Iterator<Item = usize> {
@@ -87,11 +95,23 @@ impl Ledger {
     }
 
     pub fn add_register_write(&mut self, register: &str, value: Option<&str>) {
+        self.add_file_write(register, value, Vec::new(), Vec::new());
+    }
+
+    pub fn add_file_write(
+        &mut self,
+        register: &str,
+        value: Option<&str>,
+        files: Vec<FileId>,
+        unchanged_files: Vec<FileId>,
+    ) {
         let writes = self.registers.entry(register.to_owned()).or_default();
         writes.push(RegisterWrite {
             transactions: 1 << (self.versions.len() - 1),
             value: value.map(str::to_owned),
             is_recreation: false,
+            files,
+            unchanged_files,
         });
     }
 
@@ -108,6 +128,8 @@ impl Ledger {
                 transactions: bit,
                 value: Some(value.into()),
                 is_recreation: true,
+                files: Vec::new(),
+                unchanged_files: Vec::new(),
             });
         }
     }
@@ -280,13 +302,26 @@ impl Ledger {
         ]
     }
 
-    /// Returns whether `value` is that of a write which no other one in `version` has replaced.
-    pub fn permits_value(&self, register: &str, version: Version, value: &str) -> bool {
+    /// Returns whether `value` is that of a write which no other one in `version` has replaced. `file` has `value`.
+    pub fn permits_value(
+        &self,
+        register: &str,
+        version: Version,
+        file: FileId,
+        value: &str,
+    ) -> bool {
+        let has_file = |files: &[FileId]| {
+            std::iter::successors(Some(&file), |file| self.replaced_files.get(file))
+                .any(|file| files.contains(file))
+        };
         let writes = &self.registers[register];
-        let later = writes[1..].iter().filter(|write| !write.is_recreation);
-        let later = later.fold(0, |set, write| set | write.transactions);
-        let replaced = self.list_proper_ancestors(later & version);
         writes.iter().any(|write| {
+            let later = writes[1..].iter().filter(|other| {
+                let is_unchanged = has_file(&write.files) && has_file(&other.unchanged_files);
+                !other.is_recreation && !is_unchanged
+            });
+            let later = later.fold(0, |set, write| set | write.transactions);
+            let replaced = self.list_proper_ancestors(later & version);
             write.transactions & version != 0
                 && write.transactions & replaced == 0
                 && write.value.as_ref().is_none_or(|other| other == value)

@@ -89,10 +89,7 @@ fn histories_that_once_violated_the_ledger_keep_every_edit() {
 #[test]
 #[should_panic(expected = "violate the ledger")]
 fn the_known_rare_histories_keep_every_edit() {
-    let mut seeds = vec![
-        21049041, 21092961, 22005646, 23175300, 23182486, 24016716, 25028396, 25039766, 25143473,
-        25153543, 27120348, 27179300,
-    ];
+    let mut seeds = vec![21092961, 22005646, 23182486, 33069105, 33072716];
     seeds.retain(|&seed| run_history(&History::generate(seed)).is_err());
     assert!(seeds.is_empty(), "the seeds {seeds:?} violate the ledger");
 }

@@ -271,7 +271,7 @@ impl Observation {
             // Of several files with one name, each may have kept its own values.
             let [file] = files[..] else { continue };
             for (register, value) in file.list_registers() {
-                if !ledger.permits_value(&register, version, &value) {
+                if !ledger.permits_value(&register, version, file.id, &value) {
                     deviations.push(Deviation::Overridden(register, value));
                 }
             }

@@ -280,7 +280,9 @@ impl Simulation {
         let [old_registers, new_registers] = [&old, &new].map(|observation| {
             Vec::from_iter(observation.files.iter().flat_map(File::list_registers))
         });
-        for (register, value) in &new_registers {
+        let has_value =
+            |file: &File, entry: &(String, String)| file.list_registers().contains(entry);
+        for entry @ (register, value) in &new_registers {
             let count_value = |registers: &[(String, String)]| {
                 registers
                     .iter()
@@ -295,12 +297,39 @@ impl Simulation {
             } else if count_value(&old_registers) != count_value(&new_registers)
                 || count_files(&old_registers) != count_files(&new_registers)
             {
-                self.ledger.add_register_write(register, Some(value));
+                let is_unchanged = |file: &&File| {
+                    let mut entries = file.list_registers().into_iter();
+                    let entry = entries.find(|(other, _)| other == register);
+                    entry.is_some_and(|entry| {
+                        old.files
+                            .iter()
+                            .any(|old| old.id == file.id && has_value(old, &entry))
+                    })
+                };
+                let files =
+                    (new.files.iter()).filter(|file| has_value(file, entry) && !is_unchanged(file));
+                let unchanged_files = new.files.iter().filter(is_unchanged);
+                self.ledger.add_file_write(
+                    register,
+                    Some(value),
+                    files.map(|file| file.id).collect(),
+                    unchanged_files.map(|file| file.id).collect(),
+                );
             }
         }
         for (register, _) in &old_registers {
             if new_registers.iter().all(|(other, _)| other != register) {
-                self.ledger.add_register_write(register, None);
+                let files = (old.files.iter()).filter(|file| register.ends_with(file.get_name()));
+                let files = files.map(|file| file.id).collect();
+                self.ledger
+                    .add_file_write(register, None, files, Vec::new());
+            }
+        }
+        for file in &new.files {
+            if let Some(replaced) = old.files.iter().find(|other| other.path == file.path)
+                && old.files.iter().all(|other| other.id != file.id)
+            {
+                self.ledger.replaced_files.insert(file.id, replaced.id);
             }
         }
         for deviation in self.list_deviations(head, &new) {

@@ -11,12 +11,12 @@ use crate::model::{File, Version};
 type Gap = (usize, bool);
 
 /// Lists the text and the first character of each line that consecutive deltas have deleted at a line's boundary,
-/// or in one of `concurrent_lines`.
+/// or in one of `concurrent_lines`, and of each part of it that one actor has inserted. The value is true for a whole line.
 fn list_deleted_lines(
     file: &File,
     gaps: &[Gap],
     concurrent_lines: &[usize],
-) -> BTreeSet<(String, usize)> {
+) -> BTreeMap<(String, usize), bool> {
     let mut deletions = BTreeMap::<_, BTreeSet<_>>::new();
     for (index, character) in file.characters.iter().enumerate() {
         let mut later = file.characters[index..].iter();
@@ -41,13 +41,19 @@ fn list_deleted_lines(
     }
     let (is_break, mut lines) = (
         |index: &usize| file.characters[*index].value == '\n',
-        BTreeSet::new(),
+        BTreeMap::new(),
     );
     for run in runs.into_iter().filter(|run| run.iter().any(is_break)) {
         for line in Vec::from_iter(run).split(is_break) {
-            let text = String::from_iter(line.iter().map(|&index| file.characters[index].value));
-            if text.contains(char::is_alphanumeric) {
-                lines.insert((text.trim_end().to_owned(), line[0]));
+            let get_inserter = |index: usize| file.characters[index].origin.map(|id| id.actor);
+            let parts = line.chunk_by(|&left, &right| get_inserter(left) == get_inserter(right));
+            for part in parts.chain([line]) {
+                let text =
+                    String::from_iter(part.iter().map(|&index| file.characters[index].value));
+                if text.contains(char::is_alphanumeric) {
+                    let key = (text.trim_end().to_owned(), part[0]);
+                    *lines.entry(key).or_default() |= part == line;
+                }
             }
         }
     }
@@ -85,12 +91,13 @@ impl Version<'_> {
             }
         }
         let get_start = |line: usize| lines[..line].concat().chars().count();
-        let find_crossing = |indexes: [usize; 2]| {
+        let find_crossing = |indexes: [usize; 2], whole_count: u8| {
             let copies = indexes.map(|index| &file.characters[index]);
             let [first_start, second_start] = indexes.map(|index| get_start(gaps[index].0));
-            let are_twins = second_start - first_start <= 128
-                || (copies[0].origin.zip(copies[1].origin))
-                    .is_some_and(|pair| self.are_twin_insertions(pair.into()));
+            let are_twins = (whole_count == 2 && second_start - first_start <= 128)
+                || (whole_count > 0
+                    && (copies[0].origin.zip(copies[1].origin))
+                        .is_some_and(|pair| self.are_twin_insertions(pair.into())));
             let are_concurrent = copies[0].deleters.iter().all(|&first| {
                 (copies[1].deleters.iter()).all(|&second| self.are_concurrent(first, second))
             });
@@ -109,19 +116,25 @@ impl Version<'_> {
             Some([first?, second?]).filter(|_| are_twins && are_concurrent)
         };
         let deleted_lines = Vec::from_iter(list_deleted_lines(file, &gaps, concurrent_lines));
-        let races = (deleted_lines.iter().enumerate()).filter_map(|(count, (text, second))| {
-            let (line, is_at_start) = gaps[*second];
-            let start = line.saturating_sub(128);
-            let earlier = deleted_lines[..count].iter().rev().take(8);
-            let pair = earlier
-                .filter(|(other, first)| other == text && gaps[*first].0 >= start)
-                .find_map(|&(_, first)| find_crossing([first, *second]))?;
-            let range = get_start(line)..get_start(line + usize::from(!is_at_start));
-            (lines[start..=line]
-                .iter()
-                .all(|other| other.trim_end() != text))
-            .then_some((range, pair))
-        });
+        let races =
+            (deleted_lines.iter().enumerate()).filter_map(|(count, ((text, second), is_whole))| {
+                let (line, is_at_start) = gaps[*second];
+                let start = line.saturating_sub(128);
+                let earlier = deleted_lines[..count].iter().rev().take(8);
+                let pair = earlier
+                    .filter(|((other, first), _)| other == text && gaps[*first].0 >= start)
+                    .find_map(|&((_, first), is_first_whole)| {
+                        find_crossing(
+                            [first, *second],
+                            u8::from(is_first_whole) + u8::from(*is_whole),
+                        )
+                    })?;
+                let range = get_start(line)..get_start(line + usize::from(!is_at_start));
+                (lines[start..=line]
+                    .iter()
+                    .all(|other| other.trim_end() != text))
+                .then_some((range, pair))
+            });
         races.collect()
     }
 }

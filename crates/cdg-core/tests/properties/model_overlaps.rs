@@ -98,8 +98,8 @@ impl Text<'_> {
             })
     }
 
-    fn is_checked(&self, pair: [DeltaId; 2], line: Option<usize>) -> bool {
-        self.records.iter().any(|(id, record)| {
+    fn list_checks(&self, pair: [DeltaId; 2], line: Option<usize>) -> Vec<DeltaId> {
+        let checks = self.records.iter().filter(|(id, record)| {
             let is_unseen = self.unseen_regions.iter().any(|(lines, other)| {
                 other == id && line.is_some_and(|line| lines.start <= line && line <= lines.end)
             });
@@ -110,7 +110,8 @@ impl Text<'_> {
                     .map(|side| self.is_in_version(id, side))
             });
             first[0] != first[1] && second == [first[1], first[0]] && !is_unseen
-        })
+        });
+        checks.map(|(id, _)| *id).collect()
     }
 
     /// Returns the latest edits of `line`, if it is mixed.
@@ -183,8 +184,19 @@ impl Text<'_> {
                     && !self.version.is_merge_splice(self.file, edit.id)
             })
         };
-        (self.list_corrections(lines, sides).iter())
-            .any(|edit| self.was_adjacent(edit, lines) && !has_unseen_deletion(edit.id))
+        let deletes_later_neighbor = |edit: &Edit| {
+            let insertion = edit.deleted.and_then(|(_, origin)| origin);
+            !lines.is_empty()
+                && (edit.slot == 2 * lines.start || edit.slot == 2 * lines.end)
+                && insertion.is_some_and(|id| {
+                    !sides.contains(&id) && self.version.descends_from_all(id, sides)
+                })
+        };
+        (self.list_corrections(lines, sides).iter()).any(|edit| {
+            self.was_adjacent(edit, lines)
+                && !deletes_later_neighbor(edit)
+                && !has_unseen_deletion(edit.id)
+        })
     }
 
     fn is_corrected(&self, lines: &Range<usize>, sides: &[DeltaId]) -> bool {
@@ -237,13 +249,38 @@ impl Text<'_> {
             })
     }
 
-    fn is_settled(&self, pair: [DeltaId; 2], line: Option<usize>) -> bool {
-        self.version.is_resolved(self.file, &pair) || self.is_checked(pair, line)
+    /// A resolution or a check does not count if one of `tips` deletes a character there that it had, and `pair` had not.
+    fn is_settled(&self, pair: [DeltaId; 2], line: Option<usize>, tips: &[DeltaId]) -> bool {
+        let mut edits = line.map_or(Vec::new(), |line| self.list_edits(&(line..line)));
+        edits.retain(|edit| {
+            tips.contains(&edit.id) && !self.version.is_merge_splice(self.file, edit.id)
+        });
+        let is_current = |&decision: &DeltaId| {
+            (edits.iter().filter_map(|edit| edit.deleted)).all(|(index, origin)| {
+                let mut deleters = self.file.characters[index].deleters.iter();
+                origin.is_none_or(|id| {
+                    self.is_in_version(id, &pair) || !self.is_in_version(id, &[decision])
+                }) || deleters.any(|&id| self.is_in_version(id, &[decision]))
+            })
+        };
+        let mut resolutions = self.version.list_file_deltas(self.file.id, |operation| {
+            matches!(operation, Operation::Resolve { .. })
+        });
+        resolutions.retain(|&id| self.version.descends_from_all(id, &pair));
+        resolutions
+            .iter()
+            .chain(&self.list_checks(pair, line))
+            .any(is_current)
     }
 
     /// Returns whether two edits at the gap before `line` conflict, or `None` if they made equal deletions.
-    fn compare_edits(&self, line: usize, [tip, other]: [DeltaId; 2]) -> Option<bool> {
-        if self.is_settled([tip, other], Some(line)) {
+    fn compare_edits(
+        &self,
+        line: usize,
+        [tip, other]: [DeltaId; 2],
+        tips: &[DeltaId],
+    ) -> Option<bool> {
+        if self.is_settled([tip, other], Some(line), tips) {
             return Some(false);
         }
         let effects = self.list_effects(&(line..line), [&[tip], &[other]]);
@@ -281,7 +318,7 @@ impl Text<'_> {
         let mut distinct_tips = Vec::new();
         for &tip in tips {
             let mut results =
-                (distinct_tips.iter()).map(|&other| self.compare_edits(line, [tip, other]));
+                (distinct_tips.iter()).map(|&other| self.compare_edits(line, [tip, other], tips));
             match results.find(|result| *result != Some(false)) {
                 Some(Some(_)) => return true,
                 Some(None) => {}
@@ -308,7 +345,7 @@ impl Text<'_> {
             (self.version.model.list_maximal(&shared_edits).iter()).any(|&other| {
                 (tips.iter()).any(|&tip| {
                     !self.is_in_version(other, &[tip])
-                        && self.compare_edits(line, [tip, other]) == Some(true)
+                        && self.compare_edits(line, [tip, other], &[]) == Some(true)
                 })
             })
         })
@@ -583,7 +620,7 @@ impl Version<'_> {
         {
             let lines = text.find_lines(range.start as u64, range.end as u64);
             if !self.is_resolved(file, &sides) && !text.is_corrected(&lines, &sides) {
-                if !text.is_settled(sides, None) {
+                if !text.is_settled(sides, None, &[]) {
                     regions.push((lines.clone(), sides.to_vec()));
                 }
                 races.push((lines, sides.to_vec()));

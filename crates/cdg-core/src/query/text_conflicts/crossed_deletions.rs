@@ -29,19 +29,20 @@ fn intersect_ranges(first: &[Range<u32>], second: &[Range<u32>]) -> Vec<Range<u3
 }
 
 /// Lists the sorted ranges of `excerpts` at which the ancestor `ancestor_index` has a line break, or all the text of a
-/// line, that the merged text lacks.
+/// line, that the merged text lacks. Each begins at the start of its line, because a concurrent insertion may split a deletion.
 pub(super) fn list_line_deletions(excerpts: &[Excerpt], ancestor_index: usize) -> Vec<Range<u32>> {
     let mut ranges = Vec::new();
     for excerpt in excerpts {
         let lines = Lines::with_start(&excerpt.text, excerpt.range.start);
         let is_blank = |range| lines.get_text(range).chars().all(char::is_whitespace);
         for Replacement { range, text } in &excerpt.replacements[ancestor_index] {
+            let line_start = lines.get_start(lines.find_line(range.start));
             let is_whole_line = || {
-                is_blank(lines.get_start(lines.find_line(range.start))..range.start)
+                is_blank(line_start..range.start)
                     && is_blank(range.end..lines.get_start(lines.find_line(range.end) + 1))
             };
             if text.contains('\n') || (!text.is_empty() && is_whole_line()) {
-                ranges.push(range.clone());
+                ranges.push(line_start..range.end);
             }
         }
     }

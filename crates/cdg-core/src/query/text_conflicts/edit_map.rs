@@ -90,6 +90,41 @@ impl EditSpan {
     }
 }
 
+/// Characters that one delta has inserted, and that the same deltas have deleted.
+pub(super) struct DeletedText {
+    pub insertion: DeltaId,
+    pub deletions: Vec<DeltaId>,
+}
+
+/// Lists the inserted text of `spans` that has a deletion for which `is_selected` holds.
+pub(super) fn list_deleted_texts(
+    spans: &[EditSpan],
+    is_selected: impl Fn(DeltaId) -> bool,
+) -> Vec<DeletedText> {
+    let mut texts = Vec::new();
+    for spans in spans.chunk_by(|left, right| left.positions == right.positions) {
+        let Some(deleted) = spans[0].deleted.filter(|deleted| deleted.origin.is_some()) else {
+            continue;
+        };
+        if !spans.iter().any(|span| is_selected(span.get_latest_id())) {
+            continue;
+        }
+        let is_uniform = !deleted.is_typed && spans.iter().all(|span| span.step == 0);
+        for index in 0..if is_uniform { 1 } else { deleted.length } {
+            let deletions = Vec::from_iter(spans.iter().map(|span| span.get_id(index)));
+            if let Some(insertion) = spans[0].get_deleted_insertion(index)
+                && deletions.iter().copied().any(&is_selected)
+            {
+                texts.push(DeletedText {
+                    insertion,
+                    deletions,
+                });
+            }
+        }
+    }
+    texts
+}
+
 /// What the edits that only one of two versions contains did to some slots.
 #[derive(Clone, Default)]
 pub(super) struct Effect {

@@ -20,11 +20,12 @@ const MAX_REPETITION_DISTANCE: u32 = 128;
 /// How many of the nearest deleted copies of a line are compared with it.
 const MAX_COMPARED_COPY_COUNT: usize = 8;
 
-/// The first character of a deleted line.
+/// The first character of a deleted line, or of a part of it that one actor has inserted.
 #[derive(Clone, Copy)]
 struct DeletedLine<'a> {
     span: &'a EditSpan,
     index: u32,
+    is_whole: bool,
 }
 
 impl DeletedLine<'_> {
@@ -63,6 +64,43 @@ fn list_deletion_runs<'a>(graph: &Graph, edits: &'a EditMap) -> Vec<Vec<&'a Edit
     runs
 }
 
+/// Splits `text`, the content of `spans`, at its line breaks. Omits the lines without a letter or a digit.
+fn split_deleted_lines<'a, 'b>(
+    mut spans: &[&'a EditSpan],
+    text: &'b str,
+    is_whole: bool,
+) -> impl Iterator<Item = (&'b str, DeletedLine<'a>)> {
+    let mut index = 0;
+    text.split('\n').filter_map(move |line| {
+        let entry = line.contains(char::is_alphanumeric).then(|| {
+            while index >= spans[0].positions.len() as u32 {
+                index -= spans[0].positions.len() as u32;
+                spans = &spans[1..];
+            }
+            let span = spans[0];
+            (
+                line.trim_end(),
+                DeletedLine {
+                    span,
+                    index,
+                    is_whole,
+                },
+            )
+        });
+        index += line.chars().count() as u32 + 1;
+        entry
+    })
+}
+
+/// Removes the content of `spans` from the start of `content`, and returns it.
+fn take_content<'a>(content: &mut &'a str, spans: &[&EditSpan]) -> &'a str {
+    let length = spans.iter().map(|span| span.positions.len()).sum();
+    let text;
+    (text, *content) =
+        cdg_delta::split_at_scalar(content, length).expect("the content has every span");
+    text
+}
+
 /// Returns the deletions of the two `copies` if all of one are concurrent with all of the other, and one of each
 /// has seen the other copy or its original. Git's deletion is no decision, so it counts only against merges that have relied on its copy.
 fn find_crossing(
@@ -74,9 +112,14 @@ fn find_crossing(
     let graph = &index.graph;
     let insertions = copies.map(|copy| copy.span.get_deleted_insertion(copy.index));
     let [first_start, second_start] = copies.map(|copy| lines.get_start(copy.span.slot / 2));
-    if second_start - first_start > MAX_REPETITION_DISTANCE
-        && !(insertions[0].zip(insertions[1])).is_some_and(|pair| index.are_twins(pair.into()))
-    {
+    let are_twins =
+        || (insertions[0].zip(insertions[1])).is_some_and(|pair| index.are_twins(pair.into()));
+    let are_copies = match copies.map(|copy| copy.is_whole) {
+        [true, true] => second_start - first_start <= MAX_REPETITION_DISTANCE || are_twins(),
+        [false, false] => false,
+        _ => are_twins(),
+    };
+    if !are_copies {
         return None;
     }
     let deletions = copies.map(|copy| copy.list_deletions(edits));
@@ -107,25 +150,23 @@ pub(super) fn list_lost_lines(
     let runs = list_deletion_runs(&index.graph, edits);
     let content = weave.read_content(runs.iter().flatten().map(|span| span.get_content_range()))?;
     let (mut remaining_text, mut copies) = (&content[..], FxHashMap::<_, Vec<_>>::default());
-    for run in &runs {
-        let length = run.iter().map(|span| span.positions.len()).sum();
-        let text;
-        (text, remaining_text) =
-            cdg_delta::split_at_scalar(remaining_text, length).expect("the content has every run");
-        if !text.contains('\n') {
-            continue;
+    let texts = (runs.iter()).map(|run| (run, take_content(&mut remaining_text, run)));
+    let texts = Vec::from_iter(texts.filter(|(_, text)| text.contains('\n')));
+    for &(run, text) in &texts {
+        for (line, copy) in split_deleted_lines(run, text, true) {
+            copies.entry(line).or_default().push(copy);
         }
-        let (mut spans, mut index) = (&run[..], 0);
-        for line in text.split('\n') {
-            if line.contains(char::is_alphanumeric) {
-                while index >= spans[0].positions.len() as u32 {
-                    index -= spans[0].positions.len() as u32;
-                    spans = &spans[1..];
+    }
+    // A copy that another actor has extended is still a copy.
+    let get_inserter = |span: &EditSpan| span.get_deleted_insertion(0).map(|id| id.actor);
+    for (run, mut text) in texts {
+        let parts = run.chunk_by(|left, right| get_inserter(left) == get_inserter(right));
+        for spans in parts.filter(|spans| spans.len() < run.len()) {
+            for (part, copy) in split_deleted_lines(spans, take_content(&mut text, spans), false) {
+                if let Some(copies) = copies.get_mut(part) {
+                    copies.push(copy);
                 }
-                let span = spans[0];
-                (copies.entry(line.trim_end()).or_default()).push(DeletedLine { span, index });
             }
-            index += line.chars().count() as u32 + 1;
         }
     }
     let mut races = Vec::new();

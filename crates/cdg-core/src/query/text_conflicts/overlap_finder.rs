@@ -10,7 +10,10 @@ use cdg_delta::ConflictRecord;
 use cdg_graph::{ActorId, Clock, DeltaId, Frontier, Graph};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::edit_map::{EditMap, EditSpan, Effect, SpanIndex, list_latest_ids, reduce_edits};
+use super::edit_map::{
+    DeletedText, EditMap, EditSpan, Effect, SpanIndex, list_deleted_texts, list_latest_ids,
+    reduce_edits,
+};
 use crate::query::lines::Lines;
 use crate::query::merge_sides::{MergeSides, has_common_descendant};
 
@@ -254,7 +257,7 @@ impl OverlapFinder<'_> {
             } else if !has_common_descendant(self.graph, sides, self.resolutions)
                 && !self.is_corrected(sides, &lines)
             {
-                if !self.is_settled(*sides, None) {
+                if !self.is_settled(*sides, None, &[]) {
                     regions.push(Region::new(lines.clone(), sides.to_vec()));
                 }
                 open_races.push((lines, sides));
@@ -376,8 +379,26 @@ impl OverlapFinder<'_> {
         self.edits.list_edits(lines).iter().any(|span| {
             self.has_correction(sides, std::iter::once(span.get_latest_id()))
                 && self.edits.was_adjacent(self.graph, span, lines)
+                && !self.deletes_later_neighbor(sides, lines, span)
                 && !self.has_unseen_deletion(sides, lines, span.get_latest_id())
         })
+    }
+
+    /// Returns whether `span` only deletes text beside `lines` that was inserted after all `sides`.
+    /// That insertion has corrected nothing, so neither does its deletion.
+    fn deletes_later_neighbor(
+        &self,
+        sides: &[DeltaId],
+        lines: &Range<usize>,
+        span: &EditSpan,
+    ) -> bool {
+        let is_later = |id| !sides.contains(&id) && has_common_descendant(self.graph, sides, &[id]);
+        !lines.is_empty()
+            && [2 * lines.start, 2 * lines.end].contains(&span.slot)
+            && (0..span.positions.len() as u32).all(|index| {
+                span.get_deleted_insertion(index).is_some_and(is_later)
+                    || !is_later(span.get_id(index))
+            })
     }
 
     /// Returns whether a user has deleted text within `lines`, concurrently with `correction` and with one of
@@ -471,13 +492,21 @@ impl OverlapFinder<'_> {
         // Of tips that made equal deletions, only the first is compared with the others.
         let (index, mut distinct_tips) = (&SpanIndex::new(spans, tips.len()), Vec::new());
         let missing_count = self.missing_keystrokes.len();
+        let deleted_texts =
+            match tips.len() == 2 || (self.resolutions.is_empty() && self.merges.is_empty()) {
+                true => Vec::new(),
+                false => {
+                    let tips = FxHashSet::from_iter(tips);
+                    list_deleted_texts(spans, |id| tips.contains(&id) && !(self.is_merge_edit)(id))
+                }
+            };
         // Without the times of the keystrokes, the scan is repeated anyway.
         let is_typed = tips.len() >= MIN_TYPIST_COUNT
             && (self.are_all_live_typing(spans, tips)
                 || self.missing_keystrokes.len() > missing_count);
         'tips: for &tip in tips.iter().filter(|_| !is_typed) {
             for &other in &distinct_tips {
-                match self.compare_edits(index, line, [tip, other]) {
+                match self.compare_edits(index, line, [tip, other], &deleted_texts) {
                     Comparison::Conflicting => return true,
                     Comparison::Equal => continue 'tips,
                     Comparison::Compatible => {}
@@ -502,7 +531,8 @@ impl OverlapFinder<'_> {
             reduce_edits(graph, shared_edits).iter().any(|&other| {
                 (tips.iter()).any(|&tip| {
                     !graph.is_ancestor(other, tip)
-                        && self.compare_edits(index, line, [tip, other]) == Comparison::Conflicting
+                        && self.compare_edits(index, line, [tip, other], &[])
+                            == Comparison::Conflicting
                 })
             })
         })
@@ -543,10 +573,25 @@ impl OverlapFinder<'_> {
     }
 
     /// Returns whether a resolution or a three-way check has seen the concurrent edits `pair`, which may be at `line`.
-    fn is_settled(&mut self, pair @ [first, second]: [DeltaId; 2], line: Option<usize>) -> bool {
-        has_common_descendant(self.graph, &pair, self.resolutions)
-            || self.is_checked(pair, line)
-            || self.is_checked([second, first], line)
+    /// It does not count if it has shown one of `deleted_texts` that neither edit had: it has not seen their current result.
+    fn is_settled(
+        &self,
+        pair @ [first, second]: [DeltaId; 2],
+        line: Option<usize>,
+        deleted_texts: &[DeletedText],
+    ) -> bool {
+        let graph = self.graph;
+        let is_current = |decision: DeltaId| {
+            !deleted_texts.iter().any(|text| {
+                graph.is_ancestor(text.insertion, decision)
+                    && !has_common_descendant(graph, &[text.insertion], &pair)
+                    && !(text.deletions.iter()).any(|&id| graph.is_ancestor(id, decision))
+            })
+        };
+        (self.resolutions.iter())
+            .any(|&id| has_common_descendant(graph, &pair, &[id]) && is_current(id))
+            || self.is_checked(pair, line, is_current)
+            || self.is_checked([second, first], line, is_current)
     }
 
     /// Compares what the concurrent edits `tip` and `other`, with their ancestors, did to `spans`.
@@ -555,8 +600,9 @@ impl OverlapFinder<'_> {
         spans: &SpanIndex<'_>,
         line: usize,
         [tip, other]: [DeltaId; 2],
+        deleted_texts: &[DeletedText],
     ) -> Comparison {
-        if self.is_settled([tip, other], Some(line)) {
+        if self.is_settled([tip, other], Some(line), deleted_texts) {
             return Comparison::Compatible;
         }
         let graph = self.graph;
@@ -587,11 +633,12 @@ impl OverlapFinder<'_> {
         effect.ids.is_empty() || (effect.is_part_of(other) && (self.is_merge_edit)(tip))
     }
 
-    /// Returns whether a three-way check merged a source with `source_edit` into a target with `target_edit`.
+    /// Returns whether a three-way check that `is_current` merged a source with `source_edit` into a target with `target_edit`.
     fn is_checked(
-        &mut self,
+        &self,
         pair @ [source_edit, target_edit]: [DeltaId; 2],
         line: Option<usize>,
+        is_current: impl Fn(DeltaId) -> bool,
     ) -> bool {
         let (graph, indexes) = (self.graph, self.merges_by_actor.get(&source_edit.actor));
         indexes.into_iter().flatten().any(|&index| {
@@ -599,6 +646,7 @@ impl OverlapFinder<'_> {
             graph.includes(sides.source, source_edit)
                 && graph.includes(sides.target, target_edit)
                 && sides.joins_deltas(graph, &pair)
+                && is_current(id)
                 && !(self.unseen_regions.iter()).any(|(lines, record)| {
                     *record == id
                         && line.is_some_and(|line| (lines.start..=lines.end).contains(&line))
