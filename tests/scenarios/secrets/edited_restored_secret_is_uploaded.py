@@ -6,7 +6,7 @@ With `reset`, git's write has a label. With `agent`, an edit call makes the edit
 the secret returns to the same inode. Its twin is `prefix`, in which a new value with the same
 prefix is typed over the placeholders. A `rotated` value without that prefix, and one that is
 `called` by an edit call, are recorded at once. So is that of --control, which replaces the whole
-secret.
+secret. With `renamed` and `removed`, the redacted file has left the path that git restores.
 """
 
 # /// cases
@@ -21,6 +21,8 @@ secret.
 # prefix = { duration_s = 3 }
 # rotated = { duration_s = 3 }
 # called = { duration_s = 3 }
+# renamed = { duration_s = 3 }
+# removed = { duration_s = 3 }
 # ///
 
 import sys
@@ -35,6 +37,8 @@ RESTORE_COMMANDS = {
     "reset": "git reset -q --hard",
     "redirected": "git show HEAD:config > config",
     "prefix": "true",
+    "renamed": "mv config renamed; cdg sync; git checkout -q config",
+    "removed": "rm config; cdg resolve config || true; cdg sync; git checkout -q config",
 }
 
 
@@ -83,6 +87,8 @@ def compute_results():
     is_recorded = "nothing matches" not in search.stderr
     if "staged" in sys.argv:
         return False, is_recorded
+    if {"renamed", "removed"} & set(sys.argv):
+        sync_directories(guest)
     guest.run_shell("cdg switch main; echo teammate >> config; cdg sync")
     owner.run_shell("cdg sync", check=False)
     is_kept = NEW_VALUE in owner.read_file(path)

@@ -1,12 +1,12 @@
 //! Quarantines what an edit has kept of a redacted text that has returned to its file.
 //!
-//! Invariant: a part of a redacted text that git still has is recorded in its file only by `cdg add`, or
+//! Invariant: a part of a redacted text that git still has is recorded at its path there only by `cdg add`, or
 //! by a proven edit of the placeholders. Any other save may follow git's write, or come from an old buffer.
 //! While such a file differs from the recorded one, messages get placeholders for those parts.
 //!
 //! The parts are computed from git's files for each such save, so no digest of a part outlasts a redaction.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cdg_client::{ErasedDigest, find_digest_matches};
@@ -24,7 +24,7 @@ use crate::record::{FileUpdate, Recorder};
 #[derive(Default)]
 pub struct RestorableTexts {
     paths: BTreeSet<String>,
-    texts: Vec<Vec<u8>>,
+    texts: BTreeSet<Vec<u8>>,
 }
 
 /// Lists the byte ranges of `new` that match one of `parts` which `old` lacks.
@@ -58,7 +58,8 @@ impl Recorder<'_> {
         paths: &BTreeSet<String>,
     ) -> Result<Vec<ErasedDigest>> {
         if self.restorable_texts.paths != *paths {
-            let (texts, paths) = (self.read_restorable_texts(base, paths)?, paths.clone());
+            let texts = self.read_restorable_texts(base, paths)?.into_values();
+            let (texts, paths) = (texts.flatten().collect(), paths.clone());
             self.restorable_texts = RestorableTexts { paths, texts };
         }
         let texts = self.restorable_texts.texts.iter();
@@ -89,26 +90,31 @@ impl Recorder<'_> {
         self.compute_restorable_parts(&base, &paths)
     }
 
+    /// Reads the redacted texts of git's files at `paths`, for each path that has any.
     fn read_restorable_texts(
         &mut self,
         base: &[DeltaId],
         paths: &BTreeSet<String>,
-    ) -> Result<Vec<Vec<u8>>> {
+    ) -> Result<BTreeMap<String, Vec<Vec<u8>>>> {
+        let mut texts_by_path = BTreeMap::<_, Vec<_>>::new();
         if paths.is_empty() {
-            return Ok(Vec::new());
+            return Ok(texts_by_path);
         }
         let files = self.read_git_versions(base, paths)?;
         let store = self.replica.get_store();
-        let (digests, mut texts) = (store.read_erased_digests(), BTreeSet::new());
-        for (_, content) in &files {
-            let blob = BlobId::compute(&content.bytes);
+        let digests = store.read_erased_digests();
+        for (path, content) in files {
+            let (blob, mut texts) = (BlobId::compute(&content.bytes), Vec::new());
             let ranges = store.list_blob_ranges(blob)?;
             texts.extend(list_redacted_parts(&content.bytes, &ranges));
             texts.extend(store.is_blob_redacted(blob)?.then_some(&content.bytes[..]));
             let text = content.as_text().unwrap_or_default();
             texts.extend((digests.find_texts(MIN_DISTINCTIVE_LENGTH, text)).map(str::as_bytes));
+            if !texts.is_empty() {
+                (texts_by_path.entry(path).or_default()).extend(texts.into_iter().map(Vec::from));
+            }
         }
-        Ok(texts.into_iter().map(Vec::from).collect())
+        Ok(texts_by_path)
     }
 
     /// Quarantines each file of `updates` that gains a part of a redacted text which git may have restored,
@@ -121,8 +127,15 @@ impl Recorder<'_> {
         origin: &Origin<'_>,
     ) -> Result<Vec<String>> {
         let redacted_paths = self.replica.get_document().list_redacted_paths(base)?;
-        let mut paths = BTreeSet::from_iter(changes.iter().map(|change| change.path.clone()));
-        paths = &paths & &BTreeSet::from_iter(redacted_paths.iter().map(ToString::to_string));
+        let redacted_paths = BTreeSet::from_iter(redacted_paths.iter().map(|path| &**path));
+        // Git also has the text at a path that the redacted file has left, by a move or a removal.
+        let is_candidate = |change: &&FileChange| {
+            let text = change.content.as_ref().and_then(FileContent::as_text);
+            redacted_paths.contains(&*change.path)
+                || (text.is_some() && matches!(origin, Origin::Disk(_)))
+        };
+        let candidates = changes.iter().filter(is_candidate);
+        let mut paths = BTreeSet::from_iter(candidates.map(|change| change.path.clone()));
         for update in updates {
             if let Some((path, _)) = &update.old
                 && paths.contains(path)
@@ -130,6 +143,10 @@ impl Recorder<'_> {
             {
                 paths.remove(path);
             }
+        }
+        if !updates.is_empty() {
+            let texts = self.read_restorable_texts(base, &paths)?;
+            paths.retain(|path| texts.contains_key(path));
         }
         let mut quarantined_paths = Vec::new();
         if paths.is_empty() || updates.is_empty() {
