@@ -326,4 +326,7 @@ It starts about 450 processes, and `cdg --version` alone took 3.6 ms. On a machi
 | 24055 | Resurrected | [A move undid a held deletion](bugs/move_undoes_held_deletion.md) |
 | 26176 | Leaked | [A copy lost track of a moved ignored directory](bugs/copy_uploads_moved_ignored_directory.md) |
 | 24466 | Doubled | [Two recordings of a new file, in a conflict](bugs/copied_file_is_doubled_in_conflict.md), which is open |
-| 28203 | Doubled | Both recordings of a new file stayed, as a listed path collision, after the copy had removed its own. It fails in some runs, also on 314628cb, and is **not diagnosed**. |
+| 28203 | Doubled | [A fork started from a head with both recordings of a new file](bugs/fork_doubles_copied_file.md) |
+
+A model that did not write the allowance for 22030 accepted it by reading: dropping a held deletion is the user's request for that line on that disk, and it raises no
+count of copies. It lasts until the line is seen there, so it would hide one later resurrection if the drop had not restored the line.

@@ -374,6 +374,10 @@ pub fn fork_worktree(
     begin_setup(&layout)?;
     let mut worktree = Worktree::from_store(layout, parent.get_store().clone())?;
     if !worktree.load_state()?.has_joined() {
+        let version = &match version.len() {
+            ..=1 => version.clone(),
+            _ => parent.open_recorder()?.deduplicate_head(version)?,
+        };
         worktree.capture.inherit_ignore_rules(&parent.capture)?;
         worktree
             .capture

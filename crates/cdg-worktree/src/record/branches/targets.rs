@@ -8,7 +8,7 @@ use super::{Departure, DepartureCause};
 use crate::error::Result;
 use crate::git_records::{find_first_import, list_git_changes};
 use crate::record::Recorder;
-use crate::record::duplicates::reconcile_changes;
+use crate::record::duplicates::{has_duplicates, reconcile_changes};
 use crate::state_files::generate_id;
 
 impl Recorder<'_> {
@@ -52,6 +52,24 @@ impl Recorder<'_> {
         }
         self.create_deferred_branch()?;
         Ok(Some(self.replica.get_head()?))
+    }
+
+    /// Returns `version`. If that is the head, and has duplicates that the next checkout would delete,
+    /// it deletes them first: those that a directory has shown count as its user's text.
+    pub fn deduplicate_head(&mut self, version: &Frontier) -> Result<Frontier> {
+        let base = self.state.base.clone();
+        if *version != self.replica.get_head()? || self.restrict_to_branch(base.clone())? != base {
+            return Ok(version.clone());
+        }
+        for &tip in version.iter() {
+            let document = self.replica.get_document();
+            let is_concurrent = !document.contains_version(&base, &[tip])?
+                && !document.contains_version(&[tip], &base)?;
+            if is_concurrent && has_duplicates(document, [&base, &[tip]])? {
+                return reconcile_changes(self.replica, &base, version);
+            }
+        }
+        Ok(version.clone())
     }
 
     /// Moves to a branch of its own at once, if the next checkout would stop following this one.
