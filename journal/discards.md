@@ -54,7 +54,7 @@ A rewrite that keeps a word was still shared in silence. [Its bug](bugs/rewritte
 | A message for each such save | Not built. It would be in the log of a lone engineer. |
 | **Publish it with a tagged actor, and list it wherever a file loses those lines** | Built. No hold is added, and no format changes. |
 
-The notice has a `cdg restore` command. Its version is the follower's base joined with the parents of the change, so it keeps the follower's own earlier edits.
+The notice first had only a `cdg restore` command, which [discarded later edits](bugs/notice_command_discards_later_edits.md). Its version is the follower's base joined with the parents of the change, so it keeps the follower's own earlier edits.
 A follower that never had the lines gets no notice. In the gate's model (1,000 seeds from 300,000, where every save replaces the file and every follower has the lines),
 two teammates get a notice for 2.24% of edits, or 0.58% with an editor plugin. Their needless holds stay at 2.91%. No discard is shared without a notice, also among three hostile directories.
 

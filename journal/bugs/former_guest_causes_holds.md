@@ -6,3 +6,4 @@
 - Cause: A guest announces itself once, and never withdraws that.
 - Fix: A guest that starts another thread, switches or is moved to its own branch withdraws its announcement, and repeats it when it returns. A deleted guest is a twin of an offline one, so it keeps counting: both give the owner a listed hold, which `cdg resolve` accepts.
 - Test: the scenario; `deleted` and `offline` are the twins
+- Review: A model that wrote none of it found the new test stricter. The default case keeps its expectation, and nothing that the cluster receives tells a deleted guest from an offline one.

@@ -6,3 +6,4 @@
 - Cause: The new branch lacks the version that the save is based on, so it was compared with the empty version.
 - Fix: A save is recorded on the branch whose file it has changed, as one just before the switch is, and `cdg status` says so. The directory remembers the last four branches that it has left.
 - Test: the scenario; with `held`, the save also starts a hold on that branch
+- Review: A model that wrote none of it found the new test stricter: it requires one branch for the save, and compares whole files. A save by a rename, a new file, a colliding one, a removal and a move during the switch lost nothing. The colliding file blocks the other branch's, with a warning that wrongly calls it ignored.

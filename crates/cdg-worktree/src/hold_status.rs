@@ -82,15 +82,19 @@ impl Worktree {
 pub struct ReplacementStatus {
     #[serde(flatten)]
     content: ReplacedContent,
+    /// Undoes the save, and keeps the later edits.
+    revert_command: String,
+    /// Also discards the later edits of the file.
     restore_command: String,
 }
 
 impl ReplacementStatus {
-    /// The path in its command is relative to `current_directory`, which is absolute.
+    /// The path in its commands is relative to `current_directory`, which is absolute.
     pub fn new(content: &ReplacedContent, layout: &Layout, current_directory: &Path) -> Self {
         let ids = Vec::from_iter(content.source.iter().map(ToString::to_string));
         let path = quote_path(layout, &content.path, current_directory);
         Self {
+            revert_command: format!("cdg revert --save {} {path}", content.last_delta),
             restore_command: format!("cdg restore --source {} {path}", ids.join(",")),
             content: content.clone(),
         }
@@ -102,8 +106,9 @@ impl fmt::Display for ReplacementStatus {
         let ReplacedContent { path, author, .. } = &self.content;
         write!(
             formatter,
-            "{path}: {author} replaced uncommitted content, possibly after a git command; `{}` restores it",
-            self.restore_command
+            "{path}: {author} replaced uncommitted content, possibly after a git command; \
+             `{}` undoes that save, and `{}` also all later edits of the file",
+            self.revert_command, self.restore_command
         )
     }
 }

@@ -61,7 +61,7 @@ pub use journal::BatchFilter;
 pub use lease::RecordLease;
 pub use overlay_state::Overlays;
 pub use provenance::DeltaLists;
-pub use replacements::ReplacedContent;
+pub use replacements::{REPLACEMENT_ACTOR_TAG, ReplacedContent};
 pub use saved_commits::is_saved_commit_branch;
 pub use untracked_files::read_untracked_content;
 

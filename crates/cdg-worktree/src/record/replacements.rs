@@ -1,9 +1,11 @@
 //! Tells a directory of each received change that may follow a git command of its writer.
 //!
 //! Invariant: a change without a proof that replaces a file and removes shared uncommitted content is
-//! either held, or listed in each directory whose file loses that content, with the command that restores it.
+//! either held, or listed in each directory whose file loses that content, with the command that
+//! undoes that change and no later one. Only the user removes a notice.
 //! The writer marks the change by the tag of its actor, so the mark arrives with each delta.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use cdg_client::Document;
@@ -19,16 +21,16 @@ use crate::error::Result;
 use crate::git::BaselineFile;
 
 /// The tag of the actors that write a replacement. It is part of the stored format.
-pub(super) const REPLACEMENT_ACTOR_TAG: u64 = 0x6b2f_e3a1_48d9_c075;
-const REPLACEMENTS_KEY: &str = "replacements";
-/// Older ones are only in the history.
-const MAX_REPLACEMENT_COUNT: usize = 200;
+pub const REPLACEMENT_ACTOR_TAG: u64 = 0x6b2f_e3a1_48d9_c075;
+const REPLACEMENTS_KEY: &str = "replacement_notices";
 
 /// A file whose uncommitted content another directory has replaced.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplacedContent {
     pub path: String,
     pub author: Arc<str>,
+    /// The last delta of the save.
+    pub last_delta: DeltaId,
     /// The version that has all that this disk showed, and all that precedes the change.
     pub source: Frontier,
 }
@@ -59,10 +61,11 @@ pub(super) fn removes_uncommitted_content(update: &FileUpdate, baseline: &Baseli
     })
 }
 
-/// Lists the paths at `shown` whose files lose content by the change from `parents` to `last_delta`.
+/// Lists the paths at `target` of the files of `shown` that lose content by the change from `parents`
+/// to `last_delta`.
 fn list_replaced_paths(
     document: &mut Document,
-    shown: &Frontier,
+    [shown, target]: [&Frontier; 2],
     parents: &Frontier,
     last_delta: DeltaId,
 ) -> Result<Vec<String>> {
@@ -92,7 +95,10 @@ fn list_replaced_paths(
                 error => error.is_some(),
             },
         };
-        paths.extend(is_replaced.then(|| new.path.to_string()));
+        if is_replaced {
+            let entry = document.find_entry(target, old.file)?;
+            paths.push(entry.unwrap_or(new).path.to_string());
+        }
     }
     Ok(paths)
 }
@@ -144,11 +150,13 @@ impl Recorder<'_> {
             let graph = document.get_graph();
             let last_delta = DeltaId::new(delta.actor, graph.get_actor_length(delta.actor) - 1);
             let source = graph.reduce_frontier(&[&base[..], &header.parents].concat());
-            for path in list_replaced_paths(document, base, &header.parents, last_delta)? {
+            for path in list_replaced_paths(document, [base, target], &header.parents, last_delta)?
+            {
                 let (author, source) = (header.author.clone(), source.clone());
                 added.push(ReplacedContent {
                     path,
                     author,
+                    last_delta,
                     source,
                 });
             }
@@ -156,9 +164,9 @@ impl Recorder<'_> {
         if !added.is_empty() {
             // An interrupted checkout may have saved them.
             let mut replacements = self.capture.list_replacements()?;
-            replacements.retain(|replacement| !added.contains(replacement));
+            let added_set = HashSet::<_>::from_iter(&added);
+            replacements.retain(|replacement| !added_set.contains(replacement));
             replacements.splice(..0, added.iter().cloned());
-            replacements.truncate(MAX_REPLACEMENT_COUNT);
             (self.capture.get_database()).set_value(REPLACEMENTS_KEY, &replacements)?;
         }
         Ok(added)

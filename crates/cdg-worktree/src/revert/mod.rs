@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cdg_client::Document;
-use cdg_core::{FileDiff, FileEntry, MessageEdit};
+use cdg_core::{FileDiff, FileEntry, has_actor_tag};
 use cdg_delta::{Certainty, FileId};
 use cdg_graph::{DeltaId, Frontier};
 use serde::Serialize;
@@ -27,7 +27,9 @@ use crate::disk::{is_within_path, list_ancestors};
 use crate::error::Result;
 use crate::file_update::FileUpdate;
 use crate::git_records::IMPORT_AUTHOR;
-use crate::record::{Cause, list_suffixed_paths, read_content, write_updates};
+use crate::record::{
+    Cause, REPLACEMENT_ACTOR_TAG, list_suffixed_paths, read_content, write_updates,
+};
 use crate::worktree::Worktree;
 
 /// The text of a revert's message starts with this, and then the ID of the reverted message.
@@ -94,18 +96,42 @@ impl MessageEdits {
         is_other_thread: bool,
     ) -> Result<Self> {
         let (message, ..) = document.get_cause(id)?;
+        let changes = (document.list_message_edit_versions(version, message)?).into_iter();
+        let changes = Vec::from_iter(changes.map(|edit| (edit.from, edit.to, edit.certainty)));
+        Self::read_changes(document, version, message, changes, is_other_thread)
+    }
+
+    /// Reads the edits of the save that a notice of replaced content names by its `last_delta`. Returns
+    /// `None` if `version` has no such save.
+    pub fn read_replacement(
+        document: &mut Document,
+        version: &[DeltaId],
+        last_delta: DeltaId,
+    ) -> Result<Option<Self>> {
+        if !has_actor_tag(last_delta.actor, REPLACEMENT_ACTOR_TAG)
+            || !document.get_graph().contains(last_delta)
+            || !document.contains_version(version, &[last_delta])?
+        {
+            return Ok(None);
+        }
+        let (message, ..) = document.get_cause(last_delta)?;
+        let header = document.get_run_structure(DeltaId::new(last_delta.actor, 0))?;
+        let change = (header.parents.clone(), last_delta.into(), Certainty::Exact);
+        Self::read_changes(document, version, message, vec![change], false).map(Some)
+    }
+
+    /// Each of `changes` has the version before an edit and the one after it, and the oldest is first.
+    fn read_changes(
+        document: &mut Document,
+        version: &[DeltaId],
+        message: DeltaId,
+        changes: Vec<(Frontier, Frontier, Certainty)>,
+        is_other_thread: bool,
+    ) -> Result<Self> {
         let thread = document.get_source().get_thread().to_owned();
         let mut reader = WriteReader::new(document, version, message, is_other_thread);
         let (mut edits, mut last_texts) = (Vec::new(), BTreeMap::new());
-        for MessageEdit {
-            from,
-            to,
-            certainty,
-            ..
-        } in reader
-            .document
-            .list_message_edit_versions(version, message)?
-        {
+        for (from, to, certainty) in changes {
             if *reader.document.get_run_structure(to[0])?.author == *IMPORT_AUTHOR {
                 continue;
             }
@@ -473,6 +499,15 @@ impl Worktree {
         });
         plan.check_paths(&entries);
         Ok(plan)
+    }
+
+    /// Removes the notices of the save `last_delta` that are within `prefixes`, or all if that is empty.
+    pub fn dismiss_replacements(&self, last_delta: DeltaId, prefixes: &[String]) -> Result<()> {
+        self.capture.retain_replacements(|content| {
+            let is_selected = prefixes.is_empty()
+                || (prefixes.iter()).any(|prefix| is_within_path(&content.path, prefix));
+            content.last_delta != last_delta || !is_selected
+        })
     }
 
     /// Saves the changes of `plan`, which must have no conflict, under a system message that names

@@ -24,6 +24,9 @@ pub struct RevertArguments {
     /// The thread to download the message from, if no thread of this repository has it
     #[arg(long, value_name = "PROJECT/NAME")]
     thread: Option<String>,
+    /// Take MESSAGE for the ID of a save, as a REPLACED notice prints it, and undo only that save
+    #[arg(long, conflicts_with = "thread")]
+    save: bool,
     /// Print the patch, and change nothing
     #[arg(short = 'n', long)]
     dry_run: bool,
@@ -51,6 +54,8 @@ pub fn run_revert(arguments: RevertArguments) -> Result<ExitCode> {
         worktree.get_head()?,
     );
     let edits = match worktree.get_document().get_graph().contains(id) {
+        _ if arguments.save => MessageEdits::read_replacement(worktree.get_document(), &head, id)?
+            .with_context(|| format!("{id} is no save on this branch that has replaced content"))?,
         true => MessageEdits::read(worktree.get_document(), &head, id, false)?,
         false => read_other_thread(
             Some(worktree.get_layout()),
@@ -83,6 +88,9 @@ pub fn run_revert(arguments: RevertArguments) -> Result<ExitCode> {
     if !(arguments.dry_run || has_conflicts || plan.is_empty()) {
         new_message = Some(worktree.apply_revert(&plan, &edits)?);
         report = Some(worktree.update_files()?);
+    }
+    if arguments.save && !(arguments.dry_run || has_conflicts) {
+        worktree.dismiss_replacements(id, &filter.prefixes)?;
     }
     let result = json!({
         "reverted": message, "thread": thread, "message": new_message, "files": patches,
