@@ -6,4 +6,4 @@
 - Cause: A moved private directory is found only by its inode, which a copy replaces. Every file of a copy is also born after the previous scan.
 - Fix: A file is recorded only with proof that it is not private. In the first scan of a copy, an absent private directory may be anywhere, so it counts like an absent private file: the new files are listed.
 - Test: the scenario
-- Review: A model that wrote none of the fix found the same upload if the ignored path existed again, or only a part of the directory had moved. An absent path is no evidence either way, so a copy with any private path now lists the new files of its first scan. That costs a `cdg add` for a file that is not named.
+- Review: A model that wrote none of the fix found the same upload if the ignored path existed again, or only a part of the directory had moved. A copy with any private path now also lists a new file whose last write precedes the previous scan, as its original does by the birth time. [Without that time](copy_without_times_uploads_moved_file.md) the bug remains.

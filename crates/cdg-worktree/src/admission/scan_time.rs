@@ -133,6 +133,11 @@ impl ScanTime {
         (metadata.created().or_else(|_| metadata.modified())).is_ok_and(|time| self.precedes(time))
     }
 
+    /// Returns whether the file of `metadata` was last written before this time, so that it existed then.
+    pub fn follows_write(self, metadata: &fs::Metadata) -> bool {
+        metadata.modified().is_ok_and(|time| !self.precedes(time))
+    }
+
     fn precedes(self, time: SystemTime) -> bool {
         let is_coarse = (time.duration_since(UNIX_EPOCH)).is_ok_and(|age| age.subsec_nanos() == 0);
         time >= self.0 || (is_coarse && time + COARSE_RESOLUTION > self.0)

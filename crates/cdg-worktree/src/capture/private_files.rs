@@ -182,8 +182,11 @@ impl Capture {
             let facts = PathFacts {
                 naming,
                 provenance,
-                is_born_after_scan: scan_time
-                    .is_some_and(|time| time.precedes_birth(&status.metadata)),
+                // Every file of a copy is born after the scan, but may have kept the time of its last write.
+                is_born_after_scan: scan_time.is_some_and(|time| {
+                    time.precedes_birth(&status.metadata)
+                        && !(index.has_copied_private_paths && time.follows_write(&status.metadata))
+                }),
                 has_private_removal: index.has_private_removal,
                 ..PathFacts::default()
             };

@@ -64,10 +64,12 @@ pub(super) struct ProvenanceIndex {
     /// The ignored paths to which a file that was recorded despite a rule has moved unchanged.
     pub ignored_moves: BTreeSet<String>,
     pub removed_digests: Vec<u64>,
-    /// Whether a private file is absent, and the scan has found its inode nowhere else. In a copy, any may be.
+    /// Whether a private file is absent, and the scan has found its inode nowhere else.
     pub has_private_removal: bool,
     /// Whether that is a filtered file.
     pub has_filtered_removal: bool,
+    /// Whether this is the first scan of a copy that has private paths, whose inodes it does not know.
+    pub has_copied_private_paths: bool,
 }
 
 impl ProvenanceIndex {
@@ -187,10 +189,11 @@ impl Capture {
                     .identity
                     .is_none_or(|identity| !found.contains(&identity));
         }
-        // A copy has new inodes and birth times, so nothing shows what has left a private path before it.
-        index.has_private_removal |=
+        index.has_copied_private_paths =
             !seen.private_entries.is_empty() && ScanTime::predates_copy(&self.layout);
         if !absent_directories.is_empty() {
+            // No inode shows where such a directory has moved before the copy.
+            index.has_private_removal |= index.has_copied_private_paths;
             let root = self.open_root()?;
             let is_moved = |path: &&String| {
                 (root.read_identity(path)).is_some_and(|id| absent_directories.contains(&id))

@@ -101,13 +101,17 @@ impl Recorder<'_> {
             return Ok(texts_by_path);
         }
         let files = self.read_git_versions(base, paths)?;
+        let redacted_paths = self.replica.get_document().list_redacted_paths(base)?;
         let store = self.replica.get_store();
         let digests = store.read_erased_digests();
         for (path, content) in files {
             let (blob, mut texts) = (BlobId::compute(&content.bytes), Vec::new());
             let ranges = store.list_blob_ranges(blob)?;
             texts.extend(list_redacted_parts(&content.bytes, &ranges));
-            texts.extend(store.is_blob_redacted(blob)?.then_some(&content.bytes[..]));
+            // A file that only another thread has redacted as a whole stays in use here.
+            if store.is_blob_redacted(blob)? && redacted_paths.contains(&path.as_str().into()) {
+                texts.push(&content.bytes[..]);
+            }
             let text = content.as_text().unwrap_or_default();
             texts.extend((digests.find_texts(MIN_DISTINCTIVE_LENGTH, text)).map(str::as_bytes));
             if !texts.is_empty() {

@@ -418,6 +418,16 @@ fn seeds_that_found_bugs_pass() {
 }
 
 #[test]
+#[should_panic(expected = "not linked to its prompt")]
+fn a_line_keeps_its_prompt_if_it_moves_after_an_autostash_conflict() {
+    let cluster = Cluster::start(get_binary(), 1).unwrap();
+    let history = History::parse("31125:13@85,16@93,18@108,19@120,32@170,33@177,40@207");
+    if let Err(failure) = run_history(&cluster.get_endpoint(), &history, false) {
+        panic!("{failure}");
+    }
+}
+
+#[test]
 fn a_file_that_returns_with_a_copys_duplicates_keeps_its_conflict() {
     let (_cluster, origin) = create_origin();
     let [owner, guest] = create_pair(&origin, "revival");
