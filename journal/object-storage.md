@@ -103,9 +103,12 @@ The relaxed test was right that a cut upload may leave garbage, but it bounded n
 
 ## What stands in the way
 
-- **Nothing ran above 205 MB of objects, or against a remote service.** The 100 ms of the table are a delay in a proxy.
-- **A large backlog rewrites files repeatedly.** Each sweep of 512 tombstones rewrites every file with a match. The order of last activity should keep that to a few files; that is
-  an estimate. Rewriting a sealed file only when a quarter of it is dead would bound it, but a later redaction would then have to find the dead pieces.
+- **Nothing ran above 2.4 GB of objects, or against a remote service.** The 100 ms of the table are a delay in a proxy.
+- **A large backlog rewrites files repeatedly.** Each sweep of 512 tombstones rewrites every file with a match. The order of last activity was expected to keep that to a few files, which was
+  wrong. For 2.4 GB in 10,795 objects the node made 21 sweeps and wrote 31 GB in 727 s, against 17 s for 205 MB. The early sweeps each wrote about 2 GB, most of the store, so the cost is about
+  quadratic there. Rewriting a sealed file only when a quarter of it is dead would bound it, but a later redaction would then have to find the dead pieces.
+- **Entries that were not joined keep their headers.** A busy node starts no joins, and a pass does not ask for them. In that run 5.1M entries stayed, with 632 MB of the 642 MB in a backup's pages.
+  Joining a thread before its first object would remove most of that.
 - **`cdg redact --text` and an index rebuild read every object** of their project or shards.
 - **A backup lists every object's file** in each run, and a pass lists the whole bucket.
 - **Not built:** archived blobs, and a command that brings all threads back.
