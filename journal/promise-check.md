@@ -28,25 +28,25 @@ No bug was planted in the product's code.
 
 | Promise | Check | Count |
 | --- | --- | --- |
-| A saved delta survives its process | Each head covers its store's writes, also after SIGKILL during live sync | 21,545 statuses |
-| An acknowledged delta survives any crash, and one empty disk. `sync` is never stale | Each head after a sync covers all that anyone had seen acknowledged, or had downloaded, before it began | 11,206 syncs, 5,684,317 deltas |
-| No delta before its parents; duplicates have no effect | Versions name only whole, known writes. The final delta count is exact, unless a merge has marked conflicts | Every read; 3,671 writes had 8 parents or more, and 65 over 64 |
-| Equal deltas give equal state, and a merge drops no edit | Exact characters at each version, in one order; equal hashes | 45,864 files, 953 hashes, 22 merges of forks |
-| Each character traces to its message | Blame of each character that was asked for | 1,700 calls |
-| Pending text is fetched, and never partial | `get_message` after files first; `list_messages` | 4,284; 1,461 |
-| A head view changes no answer | The same checks; no mismatch in a status or a node's metrics | 682 statuses showed a used view |
-| A cache's failure changes no answer, and fails no sync | The same checks | 106 faults, 4 GB through caches |
-| Archived threads sync like others; a bucket's failure only delays | The same checks | 106 faults, 865 reads, 406 failed requests |
-| Failover only delays; local calls never fail; the cluster heals by itself | No error but a sync's timeout, after 40 s without progress; healthy within 90 s | 85 node faults, 0 timeouts |
-| With a witness, a node may reboot beside a dead one | A sync in that state | 3 |
-| An upgrade and its rollback lose nothing, and syncs continue | All checks, with clients of both releases | 4 |
-| Redacted text is not served, from a cache or the bucket either, and leaves the nodes | A later reader, and after a complete erasure an earlier one; a search of the nodes' files for the plain bytes | 59 redactions |
-| A delegated token works only in its thread and role, and ends with its parent | Such syncs are refused, and store nothing on either side. Storms use delegated tokens | 217 attempts |
-| Retention deletes no thread within its period | A refusal comes at least 8 s after the last acknowledged upload began | 4 deletions |
-| A write commits with its audit event, under the delegating user | An event for each user and thread with an upload, and none for others | 10 logs |
-| The other [guarantees](../docs/guarantees.md): damaged and old disks, membership, restores, blobs, checkouts | `cdg-faults run --archive`, with new seeds | 4 runs |
+| A saved delta survives its process | Each head covers its store's writes, also after SIGKILL during live sync | 43,527 statuses |
+| An acknowledged delta survives any crash, and one empty disk. `sync` is never stale | Each head after a sync covers all that anyone had seen acknowledged, or had downloaded, before it began | 23,578 syncs, 12,010,766 deltas |
+| No delta before its parents; duplicates have no effect | Versions name only whole, known writes. The final delta count is exact, unless a merge has marked conflicts | Every read; 7,164 writes had 8 parents or more, and 184 over 64 |
+| Equal deltas give equal state, and a merge drops no edit | Exact characters at each version, in one order; equal hashes | 96,259 files, 2,006 hashes, 102 merges of forks |
+| Each character traces to its message | Blame of each character that was asked for | 3,594 calls |
+| Pending text is fetched, and never partial | `get_message` after files first; `list_messages` | 9,828; 3,064 |
+| A head view changes no answer | The same checks; no mismatch in a status or a node's metrics | 1,951 statuses showed a used view |
+| A cache's failure changes no answer, and fails no sync | The same checks | 219 faults, 9 GB through caches |
+| Archived threads sync like others; a bucket's failure only delays | The same checks | 215 faults, 1,812 reads, 722 failed requests |
+| Failover only delays; local calls never fail; the cluster heals by itself | No error but a sync's timeout, after 40 s without progress; healthy within 90 s | 184 node faults, 0 timeouts |
+| With a witness, a node may reboot beside a dead one | A sync in that state | 6 |
+| An upgrade and its rollback lose nothing, and syncs continue | All checks, with clients of both releases | 6 |
+| Redacted text is not served, from a cache or the bucket either, and leaves the nodes | A later reader, and after a complete erasure an earlier one; a search of the nodes' files for the plain bytes | 130 redactions |
+| A delegated token works only in its thread and role, and ends with its parent | Such syncs are refused, and store nothing on either side. Storms use delegated tokens | 505 attempts |
+| Retention deletes no thread within its period | A refusal comes at least 8 s after the last acknowledged upload began | 13 deletions |
+| A write commits with its audit event, under the delegating user | An event for each user and thread with an upload, and none for others | 18 logs |
+| The other [guarantees](../docs/guarantees.md): damaged and old disks, membership, restores, blobs, checkouts | `cdg-faults run --archive`, with new seeds | 11 runs; also 4 of `hold cut-node-link`, and 1 of `hold reboot-beside-dead-node` |
 
-The counts are from 10 runs with 79 storms, on seeds from 450002, and none broke a promise. Some preceded the forks and the rotation of actors. They shared five cores of an
+The counts are from 18 runs with 167 storms, on seeds from 450002, and none broke a promise. Some preceded the forks and the rotation of actors. They shared five cores of an
 overloaded machine, and used release and optimized debug builds from before and after the fix below. One further run failed, with both findings below; three failed through mistakes in the driver.
 
 ## Findings
