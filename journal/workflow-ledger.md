@@ -330,3 +330,22 @@ It starts about 450 processes, and `cdg --version` alone took 3.6 ms. On a machi
 
 A model that did not write the allowance for 22030 accepted it by reading: dropping a held deletion is the user's request for that line on that disk, and it raises no
 count of copies. It lasts until the line is seen there, so it would hide one later resurrection if the drop had not restored the line.
+
+## Seeds from 30000
+
+A model that wrote none of the earlier fixes ran these with three threads, on debug builds. **The target of 10,000 clean seeds is not met: 4 of 569 fail.**
+
+| Seeds from | Build | Finished | Failed |
+| --- | --- | --- | --- |
+| 30000 | e01c9c73 | 186 | 0 |
+| 31000 | A copy lists all its new files, which [was not kept](bugs/copy_without_times_uploads_moved_file.md) | 167 | 4, of which that change caused 2 |
+| 32000 | A copy lists its older files, and a fork deletes duplicates | 216 | 2 |
+
+Seed 28203 failed in 6 of 12 runs before its fix, and in 0 of 8 after it. The four seeds below also fail on e01c9c73, and **still fail**. No allowance was added.
+
+| Seed | Failure | Cause |
+| --- | --- | --- |
+| 31075 | Resurrected | An error of the ledger. An accepted hold removes a file and renames another to its path, and a concurrent edit revives the first, with a listed conflict. The ledger finds git's removals only by path. |
+| 31125 | Not linked | [A move after an autostash](bugs/move_after_autostash_loses_prompt.md), which is open |
+| 32092 | Resurrected | Probably an error of the ledger, like 14046, but **not confirmed**. Concurrent edits revive a removed file, and an edit of that file directly after the start of a watcher resolves the conflict before the ledger has read it. |
+| 32138 | Doubled | [Competing renames in a copy](bugs/competing_renames_double_file_in_copy.md), which is open |

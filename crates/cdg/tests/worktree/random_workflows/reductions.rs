@@ -427,6 +427,21 @@ fn a_line_keeps_its_prompt_if_it_moves_after_an_autostash_conflict() {
     }
 }
 
+/// An expected failure. The bug shows in about two of three runs.
+#[test]
+fn concurrent_renames_still_double_a_line_in_a_copy() {
+    const MAX_ATTEMPT_COUNT: usize = 20;
+    if !can_restart() {
+        return;
+    }
+    let cluster = Cluster::start(get_binary(), 1).unwrap();
+    let history = History::parse("32138");
+    let failure = (0..MAX_ATTEMPT_COUNT)
+        .find_map(|_| run_history(&cluster.get_endpoint(), &history, true).err())
+        .expect("seed 32138 passed in every attempt; is the bug fixed?");
+    assert!(failure.reason.starts_with("doubled"), "{failure}");
+}
+
 #[test]
 fn a_file_that_returns_with_a_copys_duplicates_keeps_its_conflict() {
     let (_cluster, origin) = create_origin();
