@@ -171,6 +171,51 @@ to the hypervisor, so it is probably the limit here. The last four machines had 
 The chain is gone, references are batched, and a read can wait for a head view. One machine shows neither the host's packet rate through a real link nor whether the view arrives
 in time when every replica has its own core. Do acknowledgements and ready improve, and what is the limit then? The cluster is again that of the target.
 
+Seed 41, cached, p99, files verified but no state hashes. Each commit had its own machines.
+
+| Commit; raw TCP in GB/s | Case | Acknowledged | Ready | Rejoin | Confirmed |
+| --- | --- | --- | --- | --- | --- |
+| 648312a6; 1.55 | Hosts 1 and 2 | 3.0, 2.4 | 8.9, 7.4 | 10.2, 8.5 | 12.6, 11.0 |
+| | Host 3, beside other threads; under `perf` | 4.5; 2.8 | 8.4; 8.5 | 11.0; 9.4 | 14.0; 12.9 |
+| | Host 3 killed; a follower paused | 4.3; 3.7 | 8.1; 8.2 | 13.5; 9.2 | 14.6; 12.1 |
+| | Direct | 2.3 | 10.2 | 30.3 | 16.6 |
+| f05c70da; 2.53 | With head views, three hosts (the third under `perf`) | 2.0, 1.6, 1.7 | 4.8, 5.3, 5.0 | 5.3, 5.3, 6.6 | 7.6, 8.5, 10.3 |
+| | Without, alternating, same hosts | 1.9, 4.5, 1.6 | 7.7, 8.3, 7.1 | 7.7, 9.9, 7.1 | 7.5, 8.2, 6.9 |
+| | 648312a6 on these machines, host 3 | 1.5 | 5.6 | 5.9 | 7.7 |
+
+The view reached all 300 replicas in every run that had views. **Head views now pay:** a replica's median CPU until it has rejoined fell from 3.0 to 3.2 s to 2.1 to 2.2 s. They delay the
+confirmation by 0.1 to 3.4 s. The second run without views had slow uploads, so its pair overstates the gain. The last row is one run, and shows no gain from the commits between the two,
+which include the heap prefault. The machines mattered more: the same commit took 8.5 to 11 s on the first set and 5.9 s on the second.
+
 ## Question for the finished storm
 
 Do the cached and the direct route meet their targets against release 0.3.1, with a new seed and verified state hashes, and what do the variants and faults cost? The targets are defined on 41 machines.
+
+e01c9c73, seed 41, 2.22 GB/s of raw TCP, every state hash verified. [performance.md](../docs/performance.md#reconnect-storm) has the comparison and the variants. The cached runs:
+
+| | Host 1 | Host 2 | Host 3 | How the limit was counted |
+| --- | --- | --- | --- | --- |
+| **Rejoin, p99** | **5.8** | **6.6** | **8.8** | Release 0.3.1 took 29.5, 44.2 and 34.3 |
+| Limit | 1.7 | 1.8 | 1.8 | The host sends 186 MB to each follower at its raw rate (0.5), and the slower machines write eight copies in 1.2 to 1.3 |
+| Acknowledged: half; 90%; last | 1.2; 1.8; 2.0 | 1.7; 2.3; 2.5 | 2.6; 4.4; 4.7 | Limit 0.5 |
+| Files parts stored | 2.5; 2.7; 3.2 | 2.7; 2.9; 3.2 | 5.0; 5.1; 5.3 | |
+| Ready | 3.6; 4.4; 5.6 | 3.8; 4.3; 5.1 | 6.2; 6.5; 7.5 | |
+| Rejoined | 4.4; 5.1; 6.2 | 5.2; 5.4; 6.6 | 7.8; 8.5; 9.7 | |
+| Long tail of rejoin | 1.1 | 1.2 | 1.2 | |
+| Message request: typical; slowest 1% | 0.11; 0.32 | 0.15; 0.41 | 0.39; 0.68 | |
+| Replicas: computing; disk, % of samples | 54.4; 5.8 | 49.3; 7.7 | 33.3; 5.9 | |
+| Waiting for the acknowledgement; files parts; message; transcripts | 10.7; 11.8; 0.6; 5.2 | 13.9; 10.8; 1.5; 13.3 | 20.4; 20.2; 3.8; 8.8 | |
+| Host: % of cores used; taken by the hypervisor; MB/s sent | 47; 8; 158 | 50; 13; 155 | 32; 44; 113 | |
+| Why the last machine was last | It lost 48% of its cores | Disk wait, 27% | It lost 46% of its cores | |
+
+In the first direct run, replicas computed for 18% of the time, and waited for files parts for 17% and for transcripts for 57%. It took 1.08 times its floor.
+
+### What stands in the way now
+
+The best run is 3.3 times its limit; the goal was 2.
+
+1. **One host receives every upload,** through a tunnel whose single thread was 90% busy at 130 MB/s in and 400 MB/s out (f05c70da). The last acknowledgement comes at 1.7 to 2.5 s with a
+   healthy host and 4.7 s with a starved one, and nothing can finish before it. Uploads spread over the three nodes are untried, and so is moving a shard off a starved host.
+2. **A replica still needs 2.0 s of CPU until it is ready,** and the machines that set the p99 have half of their cores.
+3. **After a host is killed, no replica gets a view** (0 of 300 in one run; 300 in the run of 648312a6), so each merges for itself.
+4. **`cdg watch` uses no views,** and needs 9.7 s of CPU at the median. A few watchers needed over 130 s.
