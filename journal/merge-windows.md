@@ -53,6 +53,19 @@ A model that did not write the change ran equal merges through `cdg rpc` of both
 About 1 in 150 of those 19,800 merges has become a conflict, against 1 in 2,000 between two runs of the old build. Where one side replaces over 1,536 characters by one splice, or a line is very long,
 the sides can differ within the excerpt although they are equal beyond it. The conflict then has both copies of the change.
 
+## Searching for the base's line breaks
+
+`late_merge_stalls` failed intermittently. In a debug build, a merge after 80 forks took 52.6M instructions, and one after 10 forks either 18.7M or 21.9M, so the ratio was 2.8 or 2.4.
+The store's snapshot has one of two sizes (118 or 129 KB). With the smaller one, the merge spends almost nothing on decoding packed blocks. Why the snapshots differ was not investigated.
+
+The first guess, the merge postconditions, was wrong: release builds with and without them took 28.2M and 28.3M after 80 forks. Half of the debug count was `list_common_starts`, which decoded
+all visible text and then visited its spans. It now visits the spans first, and decodes only the text from the first to the last span of the base.
+
+| Debug build, instructions per merge | Before | After |
+| --- | --- | --- |
+| 80 forks | 52.6M | 41.5M |
+| 10 forks, range of 4 and 5 runs | 18.7M to 21.9M | 19.0M to 22.2M |
+
 ## What is still slow
 
 The least work of a merge is to apply its 2,000 splices, and to read the lines around them. After 1,000 forks, each visible word has 20 tombstones, and the history exceeds the cache. In one profile

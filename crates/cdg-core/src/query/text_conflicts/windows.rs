@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use cdg_graph::Clock;
+use cdg_text::Span;
 use rustc_hash::FxHashMap;
 
 use super::excerpts::{Excerpt, MergedText, apply_replacements, select_replacements};
@@ -136,23 +137,36 @@ fn find_proof(
 impl MergedText<'_> {
     /// Lists the offsets after those line breaks in `range` that `base` has inserted.
     fn list_common_starts(&mut self, base: Clock, range: Range<u32>) -> Result<Vec<u32>> {
-        let (graph, mut offset) = (self.graph, range.start);
-        let text = self.weave.read_range(graph, self.clock, range.clone())?;
-        let lines = Lines::with_start(&text, range.start);
+        let (graph, mut offset, mut spans) = (self.graph, range.start, Vec::new());
+        let is_common = |span: Span, index: u32| {
+            let distance = index * u32::from(span.is_typed);
+            (span.origin).is_none_or(|id| graph.includes(base, id.advance_by(distance)))
+        };
+        // If `base` lacks the first character of a span, it lacks all. The text of the spans before and after
+        // the remaining ones is not decoded.
+        self.weave.visit_spans(graph, self.clock, range, |span| {
+            if is_common(span, 0) {
+                spans.push((offset, span));
+            }
+            offset += span.length;
+        })?;
+        let Some((&(first_offset, _), &(last_offset, last_span))) = spans.first().zip(spans.last())
+        else {
+            return Ok(Vec::new());
+        };
+        let range = first_offset..last_offset + last_span.length;
+        let text = self.weave.read_range(graph, self.clock, range)?;
+        let lines = Lines::with_start(&text, first_offset);
         let mut starts = (1..lines.get_count())
             .map(|line| lines.get_start(line))
             .peekable();
         let mut common_starts = Vec::new();
-        if starts.peek().is_some() {
-            self.weave.visit_spans(graph, self.clock, range, |span| {
-                while let Some(start) = starts.next_if(|&start| start <= offset + span.length) {
-                    let distance = (start - 1 - offset) * u32::from(span.is_typed);
-                    let is_common = (span.origin)
-                        .is_none_or(|id| graph.includes(base, id.advance_by(distance)));
-                    common_starts.extend(is_common.then_some(start));
+        for (offset, span) in spans {
+            while let Some(start) = starts.next_if(|&start| start <= offset + span.length) {
+                if start > offset && is_common(span, start - 1 - offset) {
+                    common_starts.push(start);
                 }
-                offset += span.length;
-            })?;
+            }
         }
         Ok(common_starts)
     }
