@@ -176,6 +176,10 @@ impl Engine {
                 self.deferred_sessions
                     .add_session(connection, shard, self.now);
             }
+        } else if let ClientFrame::Request { .. } = frame {
+            // The server relays a session by `Node::get_leader`, so its requests must not use an older
+            // leader. One that is forwarded to a silent node waits there for seconds.
+            self.update_leaders();
         }
         self.deferred_sessions
             .filter_frame(connection, frame, |frame| {
@@ -259,10 +263,7 @@ impl Engine {
             self.limit_handovers();
         }
         if poll_timer(&mut self.next_host_tick_time, MAX_ADVANCE_INTERVAL, now) {
-            for shard in 0..self.pending.len() as ShardId {
-                self.routes
-                    .update_leader(&self.replication, shard, &mut self.host);
-            }
+            self.update_leaders();
             (self.host).set_receiving_backlog(self.replication.is_receiving_backlog());
             self.host.handle_tick(now.as_millis() as u64);
             self.replication.set_backlog(self.host.is_busy());
@@ -672,6 +673,13 @@ impl Engine {
         for shard_status in status.shards {
             self.routes
                 .update_route(&self.replication, shard_status, &mut self.host);
+        }
+    }
+
+    fn update_leaders(&mut self) {
+        for shard in 0..self.pending.len() as ShardId {
+            self.routes
+                .update_leader(&self.replication, shard, &mut self.host);
         }
     }
 

@@ -3,14 +3,18 @@
 mod cluster;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_host::RevisionRequest;
 use cdg_host::feed::{FeedCursor, read_feed_term};
 use cdg_host::store::{ShardReader, WriteBatch};
-use cdg_node::{NodeError, NodeId, ShardRequest, ShardResponse};
+use cdg_node::{Node, NodeError, NodeId, NodeOutput, ShardId, ShardRequest, ShardResponse};
 use cdg_storage::{Disk, SimulatedDisk, StorageError};
-use cdg_wire::{ClientFrame, Identity, OpenRequest, Refusal, ThreadName, get_thread_shard};
+use cdg_wire::{
+    ClientFrame, Identity, OpenRequest, Refusal, Request, Response, ServerFrame, ThreadName,
+    get_thread_shard,
+};
 use cluster::{Cluster, SHARD, SHARD_COUNT};
 
 fn create_key(index: u32) -> Bytes {
@@ -136,6 +140,55 @@ fn a_follower_redirects_and_an_unknown_shard_is_invalid() {
     let (shard, batch) = (1000, create_batch(0));
     let result = cluster.send_request(leader, ShardRequest::Write { shard, batch });
     assert!(matches!(result, Err(Refusal::Invalid(_))));
+}
+
+/// Returns the result that `node` gives at `now`, without a timer event, to a client's request for `shard`.
+fn send_client_request(
+    node: &mut Node,
+    now: Duration,
+    shard: ShardId,
+) -> Option<Result<Response, Refusal>> {
+    let (connection, prefix, after) = (shard.into(), String::new(), String::new());
+    let identity = Identity::new_admin("user").into();
+    node.handle_connect(connection, identity, cdg_wire::Version::LATEST);
+    let request = Request::ListThreads {
+        shard,
+        prefix,
+        after,
+    };
+    node.handle_frame(connection, ClientFrame::Request { id: 0, request });
+    node.advance(now);
+    std::iter::from_fn(|| node.poll_output()).find_map(|output| match output {
+        NodeOutput::SendFrame {
+            frame: ServerFrame::Response { result, .. },
+            ..
+        } => Some(result),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_request_is_routed_to_a_new_leader_as_soon_as_the_node_reports_it() {
+    for shard in 0..SHARD_COUNT {
+        let mut cluster = Cluster::start(3, &[]);
+        let failed_id = cluster.nodes[&1].get_leader(shard).unwrap();
+        cluster.nodes.remove(&failed_id);
+        let mut route = None;
+        cluster.wait_until("a follower knows the new leader", |cluster| {
+            route = cluster.nodes.iter().find_map(|(&id, node)| {
+                let leader = node.get_leader(shard)?;
+                (leader != id && leader != failed_id).then_some((id, leader))
+            });
+            route.is_some()
+        });
+        let ((follower, leader), now) = (route.unwrap(), cluster.now);
+        let address = format!("address-{leader}");
+        assert_eq!(
+            send_client_request(cluster.get_node(follower), now, shard),
+            Some(Err(Refusal::Redirect { address })),
+            "shard {shard}"
+        );
+    }
 }
 
 #[test]
