@@ -39,6 +39,23 @@ ready after 0.31 and 0.71 s on a new directory, and after 0.19 and 0.27 s on an 
   disks stalled together, leaders handed over to nodes that were about to report the same. A node now
   stops accepting leadership after 1 s and hands over after 2 s.
 
+## A failover that took 3 s longer
+
+On 57375069, `cdg-bench everyday --failovers 2` took 4.87 to 4.89 s after a pause of the host in 2 of 6 samples, and 1.84 to 1.90 s in the rest.
+
+A node had two copies of each shard's leader, on independent 10 ms timers: one to relay sessions, one to forward requests. After an election, a relayed
+session could reach the new host while its first request went to the paused one. A forwarding connection that opens after its node has fallen silent
+fails only after 3 s. **A request is now routed by the leaders that the node knows at its arrival**, which are never older than a session's route.
+
+| Build, on a loaded machine | Pauses | Slow failovers |
+| --- | --- | --- |
+| Unmodified, e01c9c73 and a131beee | 146 | None |
+| The requests' copy updated only every 100 ms | 48 | 4.87 to 4.91 s, in 4 of 6 runs |
+| The same with the fix | 96 | None; at most 1.93 s |
+
+Only the widened window reproduced the delay, so this cause is inferred from the equal times. The race also exists in 9bc32564. Head views, the second
+peer connection and the handshake threads were suspected first; nothing pointed to them. A request for another shard, whose election has not ended, can still wait 3 s.
+
 ## Using the library
 
 - The code drives `Raft` directly, not `RawNode`. `RawNode` holds every follower message until the
