@@ -7,7 +7,7 @@ that `cdg sync` reads, so the result does not depend on the speed or load of the
 """
 
 # /// cases
-# default = { duration_s = 5, failure = 'got \d+ bytes read' }
+# default = { duration_s = 5 }
 # ///
 
 import random

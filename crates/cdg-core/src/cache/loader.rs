@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Chunk, Run, RunBody, SeriesTable, redact_blob};
+use cdg_delta::{BlobId, Chunk, Operation, Run, RunBody, RunHeader, SeriesTable, redact_blob};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_text::SpliceRun;
 use rustc_hash::FxHashMap;
@@ -82,6 +82,21 @@ impl<S: Source> Loader<S> {
         index.check_delta(delta)?;
         let known_sequences = 0..index.graph.get_actor_length(delta.actor);
         self.load_slice(index, delta, known_sequences, part)
+    }
+
+    /// Returns the headers of the known messages in the stored chunk that holds `delta`.
+    pub fn load_message_headers(
+        &mut self,
+        index: &Index,
+        delta: DeltaId,
+    ) -> Result<Vec<RunHeader>> {
+        index.check_delta(delta)?;
+        let (chunk, _) = (self.chunks).find_run(&mut self.source, delta, ChunkPart::Headers)?;
+        let headers = chunk.list_complete_runs().iter().map(|run| &run.header);
+        let messages = headers.filter(|header| {
+            matches!(header.operation, Operation::Message { .. }) && index.graph.contains(header.id)
+        });
+        Ok(messages.cloned().collect())
     }
 
     /// Calls `visit` with the files part of each stored run that holds one of `deltas`. Each chunk is

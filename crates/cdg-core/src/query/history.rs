@@ -141,6 +141,12 @@ impl<S: Source> Document<S> {
         })
     }
 
+    /// Lists the headers of the known messages in the stored chunk that holds `delta`. Reading one
+    /// header decodes all of them, so a caller that needs many in random order should keep these.
+    pub fn list_chunk_messages(&mut self, delta: DeltaId) -> Result<Vec<RunHeader>> {
+        self.loader.load_message_headers(&self.index, delta)
+    }
+
     /// As [`Self::get_run_header`], with the time 0 and no external ID. It needs no transcript.
     pub fn get_run_structure(&mut self, delta: DeltaId) -> Result<RunHeader> {
         let mut header = self

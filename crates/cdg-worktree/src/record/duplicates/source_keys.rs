@@ -23,25 +23,26 @@ impl SourceKeys {
         let candidates = attribution.iter().flat_map(|found| &found.candidates);
         let mut keys = Vec::new();
         for message in Vec::from_iter(candidates.copied().chain([cause])) {
-            let key = match self.by_message.get(&message) {
-                Some(key) => key.clone(),
-                None => read_key(document, message)?,
-            };
-            self.by_message.insert(message, key.clone());
-            keys.extend(key);
+            if !self.by_message.contains_key(&message) {
+                // Callers ask in text order, which would decode a chunk for each message.
+                let headers = document.list_chunk_messages(message)?.into_iter();
+                (self.by_message)
+                    .extend(headers.map(|header| (header.id, get_key(header.operation))));
+            }
+            // A redaction or a git record may be its own cause, and has no key.
+            keys.extend(self.by_message.entry(message).or_default().clone());
         }
         Ok(keys)
     }
 }
 
-fn read_key(document: &mut Document, message: DeltaId) -> Result<Option<Arc<str>>> {
-    let Operation::Message { role, external_id } = document.get_run(message)?.header.operation
-    else {
-        return Ok(None);
+fn get_key(operation: Operation) -> Option<Arc<str>> {
+    let Operation::Message { role, external_id } = operation else {
+        return None;
     };
-    Ok(external_id.and_then(|id| match role {
+    external_id.and_then(|id| match role {
         Role::Tool => Some(id),
         Role::System => id.strip_prefix("disk:")?.split(':').next().map(Arc::from),
         Role::User | Role::Assistant => None,
-    }))
+    })
 }
