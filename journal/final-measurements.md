@@ -31,6 +31,9 @@ The second machine was noisy, and main's quiet round was its fastest in most row
 | Hooks and working-directory reads are faster | The ranges of the `Edit` hook, `blame`, `status`, `log`, `show` and `diff` do not overlap |
 | Merges and old versions are unchanged | Only S3's ranges do not overlap |
 
+After the fix of that cause, six runs of `everyday --failovers 4` on 4aefc7b4 had no slow failover in 24 pauses. They ran alone on an idle machine, without the unfixed build
+beside them. Both slow samples were in noisy rounds, so this agrees with the fix but does not prove it.
+
 The viewer cell that ran was `trace_character`, not the `trace_range` of a click, so the page keeps the older figure for a click.
 
 ## The figures that these replaced
