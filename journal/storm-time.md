@@ -219,3 +219,8 @@ The best run is 3.3 times its limit; the goal was 2.
 2. **A replica still needs 2.0 s of CPU until it is ready,** and the machines that set the p99 have half of their cores.
 3. **After a host is killed, no replica gets a view** (0 of 300 in one run; 300 in the run of 648312a6), so each merges for itself.
 4. **`cdg watch` uses no views,** and needs 9.7 s of CPU at the median. A few watchers needed over 130 s.
+
+## Question after the last fixes
+
+The slow watchers were reproduced and fixed on one machine ([the bug](bugs/checkout_rereads_transcripts.md)), but that they had the same cause was inferred. The prefault now also needs a
+request to the host. Does the storm through `cdg watch` finish on the 41 machines, and is the plain storm unchanged?
