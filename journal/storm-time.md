@@ -224,3 +224,18 @@ The best run is 3.3 times its limit; the goal was 2.
 
 The slow watchers were reproduced and fixed on one machine ([the bug](bugs/checkout_rereads_transcripts.md)), but that they had the same cause was inferred. The prefault now also needs a
 request to the host. Does the storm through `cdg watch` finish on the 41 machines, and is the plain storm unchanged?
+
+bebda23b, seed 41, cached, on new machines with raw TCP of 307, 720 and 861 MB/s.
+
+| Run | Acknowledged | Ready | Rejoin | Confirmed |
+| --- | --- | --- | --- | --- |
+| Host 1, which has the 307 MB/s link; state hashes verified | 4.9 | 7.4 | 9.3 | 14.9 |
+| Host 3; the same | 1.9 | 7.0 | 7.8 | 10.9 |
+
+The medians of the second run match the earlier healthy ones (ready 3.6, rejoin 4.5, 2.3 s of CPU); its tail is longer.
+
+**The run with host 2 is void.** The script restarted the nodes without waiting for each other. One fresh node joined the previous run's two, which had the same cluster ID, and copied their
+thread; those two were then reset to their initial disks. That is two rolled-back disks, which the fault model excludes. The cluster accepted no upload, so the storm never started.
+
+**The question about `cdg watch` is not answered.** The void run used up the time limit, which ended this run 50 s after its start. 23 of 38 machines had reported, two of the four earlier
+unfinished ones among them: 180 replicas, with a median of 16.3 s and at most 20.2 s. Whether the other 15 were still rejoining or were already verifying is unknown.
