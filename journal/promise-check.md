@@ -78,3 +78,8 @@ These are a model's verdicts on the tests that changed when [the chain was remov
 - Damaged or missing objects, a bucket over HTTPS, and full disks.
 - That each download has an audit event, which a crash may lose; and that each idle thread expires.
 - Whether an append was really overtaken, or a list of parents really omitted. No metric counts either.
+
+## Repeat after the last change
+
+c62b6f64, release build of `cdg`, seed 77001, beside the full test suite: the driver's three configurations (witness, small nodes, upgrade from 0.3.1) and one `cdg-faults run --archive` passed,
+with 2.5M acknowledged deltas in the driver's runs. Its nodes' counters of archived objects were 0 at the end, so those three runs do not show that a thread was archived.
