@@ -14,7 +14,7 @@ if "SCENARIO_DIRECTORY" not in os.environ:
 ROOT = Path(os.environ["SCENARIO_DIRECTORY"])
 BINARIES = {
     release: f"{os.environ['SCENARIO_BINARIES']}/{release}/cdg"
-    for release in ("0.1", "0.2", "0.3", "0.3.1", "current")
+    for release in ("0.1", "0.2", "0.3", "0.3.1", "0.4", "current")
 }
 CDG = BINARIES["current"]
 IS_CONTROL = "--control" in sys.argv  # Omits the trigger, so that the case must pass.
