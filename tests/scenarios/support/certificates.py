@@ -6,7 +6,7 @@ import subprocess
 
 from support.case import ROOT, wait_until
 from support.local_cluster import Cluster, allocate_address
-from support.operations import request_http
+from support.operations import get_http_address, request_http
 from support.releases import stop_nodes
 
 KEY_OPTIONS = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
@@ -99,11 +99,6 @@ def restart_in_turn(cluster, *node_ids):
         assert wait_until(
             lambda node_id=node_id: request_http(cluster, node_id, "/readyz")[0] == 200, 40
         ), f"node {node_id} is not ready after 40 s"
-
-
-def get_http_address(address):
-    host, port = address.rsplit(":", 1)
-    return f"{host}:{int(port) + 2}"
 
 
 def start_proxy(command, address):

@@ -104,6 +104,13 @@ class Directory:
         lines = self.run_shell("cdg log --oneline").stdout.splitlines()
         return next(line.split()[0] for line in lines if text in line)
 
+    def run_prompt(self, text, run_calls):
+        """Record one turn whose prompt is `text`, and return the ID of that prompt."""
+        self.send_hook("UserPromptSubmit", prompt=text)
+        run_calls()
+        self.send_hook("Stop")
+        return self.find_message_id(text)
+
     def start_watcher(self):
         watcher = start_process(
             ["watch"],

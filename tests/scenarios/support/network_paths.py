@@ -103,15 +103,6 @@ def set_limits(cluster, **limits):
             )
 
 
-def get_memory_mib(process, field="VmRSS"):
-    line = next(
-        line
-        for line in Path(f"/proc/{process.pid}/status").read_text().splitlines()
-        if line.startswith(field)
-    )
-    return int(line.split()[1]) // 1024
-
-
 class TcpProxy:
     """Forwards 127.0.0.1:port to target at bytes_per_s in each direction of each connection."""
 

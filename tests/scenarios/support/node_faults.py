@@ -72,6 +72,11 @@ def generate_text(byte_count):
     return base64.b64encode(random.randbytes(byte_count * 3 // 4)).decode()
 
 
+def generate_hex_text(byte_count):
+    """Return text that compresses to about `byte_count` bytes."""
+    return os.urandom(byte_count).hex()
+
+
 def upload_message(directory, variables, thread, text, timeout_ms=20000):
     """Sync text from a new store, and delete the store. Return the RpcError, or None."""
     store = directory / f"store-{random.getrandbits(48):x}"

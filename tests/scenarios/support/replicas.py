@@ -65,6 +65,19 @@ class Replica:
             )
         return response["result"]
 
+    def call_batch(self, calls):
+        """Send `calls`, each (method, parameters), as one batch, and return their results."""
+        requests = [
+            {"jsonrpc": "2.0", "id": index, "method": method, "params": parameters}
+            for index, (method, parameters) in enumerate(calls)
+        ]
+        self.process.stdin.write(json.dumps(requests).encode() + b"\n")
+        self.process.stdin.flush()
+        responses = json.loads(self.process.stdout.readline())
+        for error in (response["error"] for response in responses if "error" in response):
+            raise RpcError(error.get("data", {}).get("kind"), error["message"])
+        return [response["result"] for response in responses]
+
     def try_method(self, method, **parameters):
         """Return the result, or the RpcError."""
         try:

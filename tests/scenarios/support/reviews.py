@@ -1,7 +1,7 @@
 """A commit whose edits have prompts, and its review."""
 
-from support.case import wait_until
 from support.directories import create_old_repository, start_cluster
+from support.searches import sync_and_wait_for_index
 
 LINE = "response = requests.get(url, timeout=timeout_seconds, verify=True)\n"
 SHORT_LINE = LINE.replace(", verify=True", "")
@@ -19,14 +19,8 @@ def commit_prompted_texts(texts_by_prompt, base_text, directory_name="shop"):
         checkout.send_hook("UserPromptSubmit", prompt=prompt)
         checkout.run_write_call("client.py", text)
         checkout.send_hook("Stop")
-    checkout.run_shell("git commit -qam work; cdg sync")
-
-    def is_indexed():
-        result = checkout.run_json("search")
-        is_complete = result["coverage"] == {"missing_shards": [], "pending_thread_count": 0}
-        return is_complete and len(result["prompts"]) >= len(texts_by_prompt)
-
-    assert wait_until(is_indexed, 60), "the thread is not indexed after 60 s"
+    checkout.run_shell("git commit -qam work")
+    sync_and_wait_for_index(checkout, len(texts_by_prompt))
     return checkout
 
 

@@ -1,0 +1,13 @@
+# The audit log attributes a user's redaction to "node" in every thread that their repository lacks
+- Status: open
+- Kind: security
+- Known issue: The audit log attributes a user's redaction to "node" in every thread that their repository lacks
+- Scripts: `audit_names_node_for_users_redaction`
+- Finder: a model that tested secrets and access
+- Trigger: Bob runs `cdg redact --text TEXT`, with or without `--no-wait`. Only Alice's thread has the text, and his repository lacks that thread.
+- Symptom: The thread has `node write` and `node redact`. So `cdg audit --user bob` omits it. A writer can erase text in all other threads of a project, and no event names them.
+- Expected: A `redact` event of `bob`.
+- Cause: crates/cdg-host/src/shard_host/uploads.rs:179 names the uploader. The scan worker uploads with the node's token (crates/cdg-server/src/redaction/worker.rs:57), and names the user only as the author (line 135). Read.
+- Elsewhere: setting a fingerprint and `--allow` write no event either (observed).
+- Fix: None yet.
+- Test: the scenario, an expected failure

@@ -1,0 +1,13 @@
+# `cdg token revoke --user` leaves a sign-on valid whose address differs in letter case
+- Status: open
+- Kind: security
+- Known issue: `cdg token revoke --user` leaves a sign-on valid whose address differs in letter case
+- Scripts: `revocation_misses_address_in_other_case`
+- Finder: a model that tested the cluster
+- Trigger: One account (one `sub`) signs on as `Dana.Reed@example.com`, and after a directory change as `dana.reed@example.com`. The administrator revokes the second. An uncommon combination; with only the capitalized spelling, the command fails clearly.
+- Symptom: Status 0 and "Revoked:". The first token stays valid until it expires.
+- Expected: Both tokens end, or a warning names the other spelling.
+- Cause: crates/cdg-server/src/sign_on/settings.rs:99 keeps the provider's spelling, and crates/cdg/src/cluster/token.rs:134 compares bytes (read).
+- Elsewhere: Check every comparison of user names.
+- Fix: None yet.
+- Test: the scenario, an expected failure

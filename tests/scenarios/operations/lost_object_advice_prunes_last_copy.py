@@ -1,0 +1,44 @@
+"""The guide's steps for a lost object must not delete the only copy of its thread.
+
+They are: "Keep a replica that has the thread, and run `cdg threads delete`". The replica is a
+repository that has started its next thread. The control omits the deletion.
+"""
+
+# /// cases
+# default = { duration_s = 12, failure = 'got .the prompt is lost' }
+# ///
+
+from support.case import IS_CONTROL, run_comparison, wait_until
+from support.directories import create_repository, start_cluster
+from support.node_faults import generate_hex_text
+from support.object_storage import ObjectStorage, write_archive_settings
+from support.operations import restart_cluster, sum_metric
+
+PROMPT = "Raise the rate"
+
+
+def compute_results():
+    storage, cluster = ObjectStorage("archive"), start_cluster()
+    laptop = create_repository("laptop")
+    laptop.run_shell("cdg init --thread shop/first")
+    laptop.send_hook("UserPromptSubmit", prompt=PROMPT)
+    laptop.run_write_call("rates.txt", generate_hex_text(30_000) + "\n")
+    laptop.send_hook("Stop", last_assistant_message="Done.")
+    laptop.send_hook("SessionEnd")
+    laptop.run_shell("git add -A; git commit -qm rates; cdg sync")
+    laptop.run_shell("cdg init --thread shop/second; cdg sync")
+
+    write_archive_settings(cluster, storage.format_settings("archive"))
+    assert wait_until(lambda: sum_metric(cluster, "cdg_archive_objects") == 1)
+    storage.buckets["archive"].clear()
+    restart_cluster(cluster)
+    assert wait_until(lambda: sum_metric(cluster, "cdg_archive_missing_objects") == 1)
+    if not IS_CONTROL:
+        cluster.run_command("threads", "delete", "shop/first", "--yes")
+
+    print(laptop.run_shell("cdg sync", check=False).stdout)
+    log = laptop.run_shell("cdg init --thread shop/first; cdg log --oneline", check=False)
+    return "the prompt is kept", f"the prompt is {'kept' if PROMPT in log.stdout else 'lost'}"
+
+
+run_comparison(compute_results)

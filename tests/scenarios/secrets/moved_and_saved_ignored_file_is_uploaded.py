@@ -1,0 +1,30 @@
+"""A file that is moved out of an ignored directory stays local, also if an editor then saves it.
+
+`sed -i` saves it under a new inode before the next scan. The control writes the same change in
+place.
+"""
+
+# /// cases
+# default = { duration_s = 5, failure = 'got \[.credentials.json.\]' }
+# ///
+
+from support.case import IS_CONTROL, run_comparison
+from support.directories import SECRET, THREAD, create_repository, read_cluster_files, start_cluster
+
+
+def compute_results():
+    cluster = start_cluster()
+    checkout = create_repository("checkout", {".gitignore": "private/\n"})
+    checkout.write_file("private/credentials.json", f'["{SECRET}", "staging"]\n')
+    checkout.write_file("private/notes.txt", "notes\n")
+    checkout.run_shell(f"sleep 2; cdg init --thread {THREAD}; cdg sync; sleep 1")
+    checkout.run_shell("mv private/credentials.json .")
+    if IS_CONTROL:
+        checkout.replace_text("credentials.json", "staging", "production")
+    else:
+        checkout.run_shell("sed -i s/staging/production/ credentials.json")
+    checkout.run_shell("cdg sync")
+    return [], [path for path, text in read_cluster_files(cluster).items() if SECRET in text]
+
+
+run_comparison(compute_results)
