@@ -1,4 +1,5 @@
-//! Object storage, against SeaweedFS. The tests show as ignored if that is not installed.
+//! Object storage, against SeaweedFS. The tests show as ignored if that is not installed,
+//! except under CI, where they fail.
 
 #[path = "cluster/backup_commands.rs"]
 mod backup_commands;
@@ -70,12 +71,13 @@ fn main() {
         ),
         ("recorded_histories_satisfy_the_promises", check_fault_run),
     ];
+    let is_ignored = !ObjectStorage::is_installed() && !cdg_testkit::is_ci();
     let trials = tests.map(|(name, check)| {
         let run_test = move || {
             check(ObjectStorage::start()?);
             Ok(())
         };
-        Trial::test(name, run_test).with_ignored_flag(!ObjectStorage::is_installed())
+        Trial::test(name, run_test).with_ignored_flag(is_ignored)
     });
     libtest_mimic::run(&Arguments::from_args(), trials.into()).exit();
 }

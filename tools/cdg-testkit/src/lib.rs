@@ -33,3 +33,8 @@ pub use reboot::remove_restart_marker;
 pub use rpc::{RequestId, RpcProcess};
 pub use search::{contains_bytes, search_files};
 pub use wait::{DEFAULT_TIMEOUT, wait_until};
+
+/// Returns whether the variable `CI` is `true`. A test that lacks a tool must then fail, not be skipped.
+pub fn is_ci() -> bool {
+    std::env::var_os("CI").is_some_and(|value| value == "true")
+}

@@ -128,6 +128,7 @@ fn metrics_have_help_and_cover_the_alert_rules() {
     }
 
     if Command::new("promtool").arg("--version").output().is_err() {
+        assert!(!cdg_testkit::is_ci(), "promtool is not installed");
         return eprintln!("promtool is not installed; skipping its checks");
     }
     let path = cluster.get_scratch_path("metrics.txt");
