@@ -7,8 +7,8 @@ stashes the owner's edit, merges a git branch and pops the stash, with a scan af
 """
 
 # /// cases
-# default = { duration_s = 2, failure = 'got \(\['app.py'\], .value_19 = compute\(19\)' }
-# stash = { duration_s = 3, failure = 'got \(\['app.py'\], .value_19 = compute\(19\)' }
+# default = { duration_s = 2, failure = 'got \(\[.app.py.\], .value_19 = compute\(19\)' }
+# stash = { duration_s = 3, failure = 'got \(\[.app.py.\], .value_19 = compute\(19\)' }
 # ///
 
 import sys
