@@ -76,6 +76,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Online backup without a snapshot](backup.md)
 - [The change feed](change-feed.md)
 - [Object storage](object-storage.md)
+- [Archiving and the last copy](archive-verification.md)
 - [A node with 100,000 files](many-files.md)
 - [Slow and dead nodes](degraded-nodes.md)
 - [Election timing and the Raft library](elections.md)

@@ -1,13 +1,11 @@
 # The guide's steps for a lost object make the next `cdg sync` delete the only copy of the thread
-- Status: open
+- Status: fixed
 - Kind: data loss
-- Known issue: The guide's steps for a lost object make the next `cdg sync` delete the only copy of the thread
 - Scripts: `lost_object_advice_prunes_last_copy`
 - Finder: a model that tested the operator's tools
 - Trigger: The bucket loses an object that no backup has. The operator follows that row. The replica is a repository that has started its next thread.
 - Symptom: `cdg sync` prints "Deleted the local copy of thread", and the prompts are gone everywhere.
 - Expected: The replica keeps the thread, or can upload it again.
-- Cause: crates/cdg-worktree/src/other_directories.rs:153 prunes every deleted thread whose deltas were once acknowledged. The guide does not say to copy the store first. Read.
-- Elsewhere: `cdg watch` prunes in the same way. No replica can refill a lost object: see `old_disk_names_deleted_object`.
-- Fix: None yet.
-- Test: the scenario, an expected failure
+- Cause: Deleting the thread was the only way to end a missing object, and replicas prune deleted threads.
+- Fix: A replica refills the thread with its next sync. The deletion of a thread with a lost object is refused without `--force`.
+- Test: the scenario `lost_object_advice_prunes_last_copy`; `only_a_forced_deletion_erases_a_thread_with_a_lost_object`. The scenario took that refusal for a failed setup; it now also requires the thread on the cluster

@@ -81,16 +81,19 @@ fn has_redacted_message(log: &mut LogReader<'_>, runs: &[Run]) -> Result<bool, R
     Ok((runs.iter()).any(|run| has_message_text(run) && !select_ranges(&ranges, run).is_empty()))
 }
 
+/// Returns whether `records` name `user` as the uploader of all of `run`.
+pub(crate) fn is_uploader(run: &Run, records: &[(DeltaRange, UploaderRecord)], user: &str) -> bool {
+    records.iter().any(|(range, record)| {
+        *record.user == *user
+            && range.contains(run.header.id)
+            && range.contains(run.header.get_last_id())
+    })
+}
+
 /// Keeps the `runs` that `user` wrote or uploaded, which includes those of the user's agents. Keeps
 /// all of them if that covers every message, because the other runs add only their times.
 fn retain_own_runs(runs: &mut Vec<Run>, records: &[(DeltaRange, UploaderRecord)], user: &str) {
-    let mut uploaded = records.to_vec();
-    uploaded.retain(|(_, record)| *record.user == *user);
-    let is_own = |Run { header, .. }: &Run| {
-        *header.author == *user
-            || (uploaded.iter())
-                .any(|(range, _)| range.contains(header.id) && range.contains(header.get_last_id()))
-    };
+    let is_own = |run: &Run| *run.header.author == *user || is_uploader(run, records, user);
     let mut messages = runs.iter().filter(|run| has_message_text(run)).peekable();
     if !(messages.peek().is_some() && messages.all(is_own)) {
         runs.retain(is_own);

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use super::log_reader::{Locator, LogReader};
 
 /// Bounds the work for one digest. A client's digests cover an eighth of it, plus one run.
-const MAX_DIGEST_BYTES: usize = 16 << 20;
+pub(crate) const MAX_DIGEST_BYTES: usize = 16 << 20;
 
 /// Returns whether the log holds exactly the deltas behind `digest`, which `locator` finds.
 pub(crate) fn is_digest_match(

@@ -12,7 +12,7 @@
 //! "ua" hour hash                    see the module `audit`
 //! 'w' thread 0 kind number          empty: that key of the thread has background work
 //! 'x' thread 0 number               pointer to an object: see the module `archive`
-//! 'y' term id                       mark of an object without a pointer
+//! 'y' (term id)?                    mark of an object without a pointer, and the marks' clock
 //! 'A', 'B', 'C', 'b'                blobs: see the module `blobs`
 //! 'z'                               erasure version
 //! ```
@@ -57,6 +57,8 @@ pub enum ThreadKey {
     ScanCheckpoint = b'j',
     /// A log entry, by its end offset.
     Entry = b'l',
+    /// The digest of the deltas of an archived entry, by its end offset.
+    Digest = b'm',
     /// The order of the actors in an archived entry, by its end offset.
     ActorOrder = b'o',
     /// The prefix of the pieces of an item.

@@ -28,6 +28,8 @@ pub(super) struct Records {
     pub redactions: Redactions,
     pub items: Vec<(ItemNumber, ItemState)>,
     pub missing_transcripts: BTreeMap<u64, DeltaRanges>,
+    /// Only a leader reads them.
+    pub lost_entries: BTreeMap<u64, DeltaRanges>,
     pub restorations: BTreeMap<u64, Restoration>,
     pub state_hashes: BTreeMap<u8, StateHashReport>,
     pub reader_version: Version,

@@ -218,6 +218,13 @@ impl Node {
         self.engine.host.commit_object(thread, object, on_commit)
     }
 
+    /// See [`cdg_host::Host::set_lost_objects`].
+    pub fn set_lost_objects(&mut self, shard: ShardId, objects: cdg_host::archive::LostObjects) {
+        if self.is_running() {
+            self.engine.host.set_lost_objects(shard, objects);
+        }
+    }
+
     /// Starts `request`, which ends with exactly one [`NodeOutput::Response`].
     pub fn handle_request(&mut self, request_id: u64, request: ShardRequest) {
         if self.is_running() {

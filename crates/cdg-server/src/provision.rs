@@ -24,7 +24,7 @@ use cdg_wire::timeline::create_timeline;
 use serde::{Deserialize, Serialize};
 
 use crate::admin_token::generate_admin_secret;
-use crate::archive::{ArchiveSettings, Bucket, SETTINGS_FILE};
+use crate::archive::{ArchiveSettings, Bucket, RetryLimits, SETTINGS_FILE};
 use crate::backup::{Backup, reset_pointer_terms};
 use crate::certificates::{
     self, CA_CERTIFICATE_FILE, CA_KEY_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE,
@@ -131,6 +131,8 @@ pub struct ClusterDirectory {
     suspended_tokens: Vec<TokenHash>,
     /// Replaces `node-ID` for the one member whose files are written, if `path` is a read-only copy.
     volume_directory: Option<PathBuf>,
+    /// One for each archived object that the restore in [`Self::create`] has found no intact copy of.
+    pub object_errors: Vec<ServerError>,
 }
 
 impl ClusterDirectory {
@@ -144,6 +146,7 @@ impl ClusterDirectory {
             record: read_toml_file(&path.join(RECORD_FILE))?,
             suspended_tokens: Vec::new(),
             volume_directory: None,
+            object_errors: Vec::new(),
         })
     }
 
@@ -215,6 +218,7 @@ impl ClusterDirectory {
             record,
             suspended_tokens: Vec::new(),
             volume_directory: None,
+            object_errors: Vec::new(),
         };
         cluster.check_unused()?;
 
@@ -245,11 +249,23 @@ impl ClusterDirectory {
         archive_settings: Option<ArchiveSettings>,
     ) -> Result<(), ServerError> {
         if let Some((backup, settings)) = backup.zip(archive_settings.clone()) {
-            backup.upload_objects(&Bucket::new(
-                settings,
-                self.get_cluster_id(),
-                self.record.restore_id,
-            )?)?;
+            let previous_bucket = previous.and_then(|previous| {
+                let own_settings = ArchiveSettings::load_optional(&previous.path)
+                    .ok()
+                    .flatten();
+                let settings = own_settings.unwrap_or_else(|| settings.clone());
+                let cluster_id = backup.get_cluster_id()?;
+                Bucket::new(
+                    settings,
+                    cluster_id,
+                    previous.record.restore_id,
+                    RetryLimits::SHORT,
+                )
+                .ok()
+            });
+            let (cluster_id, restore_id) = (self.get_cluster_id(), self.record.restore_id);
+            let bucket = Bucket::new(settings, cluster_id, restore_id, RetryLimits::LONG)?;
+            self.object_errors = backup.upload_objects(&bucket, previous_bucket.as_ref())?;
         }
         // Like a node, the builder keeps every segment open.
         raise_descriptor_limit();

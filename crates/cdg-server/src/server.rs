@@ -104,14 +104,19 @@ pub fn run_server(
     let certificate_pin = tls.as_ref().and_then(|tls| tls.certificate_pin.clone());
     let routes = Routes::new(config.shard_count);
     let links: Arc<Links> = Links::new(tls.clone(), config.address_map.clone()).into();
-    let [forwarder, index_forwarder, probe_forwarder, audit_forwarder] =
-        std::array::from_fn(|_| {
-            let (_runtime, token) = (
-                client_runtime.enter(),
-                config.get_member_secrets().derive_node_token(),
-            );
-            RequestForwarder::new(links.clone(), routes.clone(), ClientHello::new(&token))
-        });
+    let [
+        forwarder,
+        index_forwarder,
+        probe_forwarder,
+        audit_forwarder,
+        archive_forwarder,
+    ] = std::array::from_fn(|_| {
+        let (_runtime, token) = (
+            client_runtime.enter(),
+            config.get_member_secrets().derive_node_token(),
+        );
+        RequestForwarder::new(links.clone(), routes.clone(), ClientHello::new(&token))
+    });
     let audit = ReadRecorder::new(
         inbox.clone(),
         audit_forwarder,
@@ -214,7 +219,13 @@ pub fn run_server(
         client_runtime.spawn(tls.monitor_certificate(files, address.clone(), report));
     }
     archive_runtime.spawn(archive.clone().reload_periodically());
-    archive_runtime.spawn(run_passes(archive, inbox.clone(), config.shard_count));
+    archive_runtime.spawn(run_passes(
+        archive,
+        inbox.clone(),
+        archive_forwarder,
+        config.node_id,
+        config.shard_count,
+    ));
     client_runtime.spawn(threads.evict_periodically());
     client_runtime.spawn(authenticator.clone().confirm_periodically());
     client_runtime.spawn(authenticator.clone().exchange_admin_records_periodically());

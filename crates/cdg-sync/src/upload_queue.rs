@@ -227,6 +227,13 @@ impl UploadQueue {
         self.queue_runs(store, blobs, loose_runs).map(|()| true)
     }
 
+    pub fn has_unsent_redactions(&self, store: &mut dyn ReplicaStore) -> Result<bool, StoreError> {
+        let get_sent_length = |actor| get_length(&self.sent_lengths, actor);
+        Ok(!store
+            .read_unacknowledged_redactions(&get_sent_length)?
+            .is_empty())
+    }
+
     fn mark_sent(&mut self, range: DeltaRange) {
         let length = self.sent_lengths.entry(range.actor).or_default();
         *length = range.end.max(*length);

@@ -420,7 +420,7 @@ impl Uploader {
         while socket.has_send_capacity() && self.has_window(socket) && self.blobs.is_finished() {
             if !self.queue.uploads.is_empty() {
                 self.send_next_frame(socket);
-            } else if !self.is_drained {
+            } else if !self.is_drained && !self.must_backfill_first(store)? {
                 self.is_waiting_for_duplicates = self.lacks_host_copies(store)?;
                 if self.is_waiting_for_duplicates {
                     break;
@@ -437,15 +437,24 @@ impl Uploader {
                     .iter()
                     .all(|sent| sent.backfill_offset.is_none())
             {
-                // The store is drained, so the host has every redaction that the backfill shows.
                 if !self.queue.read_backfill(store, *entry.key(), entry.get())? {
                     entry.remove();
+                } else if !self.is_drained && self.queue.has_unsent_redactions(store)? {
+                    // The host must have every redaction that the backfill shows.
+                    self.queue.uploads.clear();
                 }
             } else {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// The host cannot compare a duplicate with an entry whose object is lost.
+    fn must_backfill_first(&self, store: &mut dyn ReplicaStore) -> Result<bool, SyncError> {
+        Ok(self.has_backfills()
+            && !self.queue.host_lengths.is_empty()
+            && !self.queue.has_unsent_redactions(store)?)
     }
 
     /// After a digest mismatch, the host's copies of the deltas are downloaded before they are sent.

@@ -26,6 +26,10 @@ pub enum Request {
     DeleteThread {
         thread: ThreadName,
     },
+    /// Also deletes a thread with lost objects. Release 0.4 lacks it, and refuses no deletion for that cause.
+    ForceDeleteThread {
+        thread: ThreadName,
+    },
     /// Makes `shard` redact `text` in the project's later uploads, or stops that.
     SetFingerprint {
         shard: ShardId,
@@ -117,6 +121,10 @@ impl Request {
                 output.push(5);
                 write_str(output, thread.as_str());
             }
+            Self::ForceDeleteThread { thread } => {
+                output.push(25);
+                write_str(output, thread.as_str());
+            }
             Self::SetFingerprint {
                 shard,
                 project,
@@ -175,6 +183,9 @@ impl Request {
                 after: read_name_prefix(reader)?,
             },
             5 => Self::DeleteThread {
+                thread: read_thread_name(reader)?,
+            },
+            25 => Self::ForceDeleteThread {
                 thread: read_thread_name(reader)?,
             },
             6 => Self::Admin(source.slice_ref(reader.read_bytes()?)),

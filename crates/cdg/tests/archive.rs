@@ -563,13 +563,29 @@ fn check_backup(storage: ObjectStorage) {
     };
     expect_command_error(&mut create_restore_command(), "pass --archive");
     let settings_path = cluster.get_data_directory().join("archive.toml");
-    expect_command_error(
-        create_restore_command()
-            .arg("--archive")
-            .arg(&settings_path),
-        "does not match its pointer",
-    );
-    assert!(get_downloaded_bytes("--verify-all") > 3_000_000);
+    // A damaged object costs only its thread, and nothing if the replaced cluster's bucket has it.
+    for (option, path, is_restored) in [
+        ("--archive", &*settings_path, false),
+        ("--previous-dir", settings_path.parent().unwrap(), true),
+    ] {
+        let old_names = storage.list_objects().unwrap();
+        let output = create_restore_command()
+            .arg(option)
+            .arg(path)
+            .output()
+            .unwrap();
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{errors}");
+        assert_eq!(errors.contains("does not match its pointer"), !is_restored);
+        let new_count = storage
+            .list_objects()
+            .unwrap()
+            .difference(&old_names)
+            .count();
+        assert_eq!(new_count, usize::from(is_restored));
+        fs::remove_dir_all(cluster.get_scratch_path("drill")).unwrap();
+    }
+    assert!(get_downloaded_bytes("--keep 2") > 3_000_000);
 
     (0..3).for_each(|index| cluster.kill_node(index).unwrap());
     let old_names = storage.list_objects().unwrap();

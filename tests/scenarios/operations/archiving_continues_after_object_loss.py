@@ -5,7 +5,7 @@ nodes get 10 s after the first loss. The control has no such rule.
 """
 
 # /// cases
-# default = { duration_s = 45, failure = 'got .\d+ threads archived and lost later' }
+# default = { duration_s = 45 }
 # ///
 
 import threading

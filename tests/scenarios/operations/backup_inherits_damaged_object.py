@@ -5,7 +5,7 @@ has the objects. Three more runs follow. The control flips no bit.
 """
 
 # /// cases
-# default = { duration_s = 8, failure = 'got .*does not match its pointer' }
+# default = { duration_s = 8 }
 # ///
 
 from support.case import IS_CONTROL, ROOT, require_trigger, run_comparison, wait_until

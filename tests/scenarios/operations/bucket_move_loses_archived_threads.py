@@ -5,7 +5,7 @@ changes the bucket, and later deletes the old one. The control starts after the 
 """
 
 # /// cases
-# default = { duration_s = 60, failure = 'got .\d+ lost threads' }
+# default = { duration_s = 60 }
 # ///
 
 import time

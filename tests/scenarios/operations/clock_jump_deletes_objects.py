@@ -5,7 +5,7 @@ days ahead. In the control its clock is right.
 """
 
 # /// cases
-# default = { duration_s = 20, needs = ["faketime"], failure = 'got .0 object' }
+# default = { duration_s = 20, needs = ["faketime"] }
 # ///
 
 import os

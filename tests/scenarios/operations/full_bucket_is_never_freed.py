@@ -4,7 +4,7 @@ The bucket refuses a PUT while it has four objects. The control has no quota.
 """
 
 # /// cases
-# default = { duration_s = 40, failure = 'got ..unused.: [1-9]\d*, .new.: 0' }
+# default = { duration_s = 40 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison, wait_until

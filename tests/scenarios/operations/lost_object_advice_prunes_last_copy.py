@@ -1,11 +1,12 @@
 """The guide's steps for a lost object must not delete the only copy of its thread.
 
-They are: "Keep a replica that has the thread, and run `cdg threads delete`". The replica is a
-repository that has started its next thread. The control omits the deletion.
+The replica is a repository that has started its next thread. The operator first tries to delete the
+thread, as the guide of release 0.4 said. The control omits that. The replica's sync must keep the
+thread, and restore it on the cluster.
 """
 
 # /// cases
-# default = { duration_s = 12, failure = 'got .the prompt is lost' }
+# default = { duration_s = 12 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison, wait_until
@@ -13,6 +14,7 @@ from support.directories import create_repository, start_cluster
 from support.node_faults import generate_hex_text
 from support.object_storage import ObjectStorage, write_archive_settings
 from support.operations import restart_cluster, sum_metric
+from support.replicas import RpcError
 
 PROMPT = "Raise the rate"
 
@@ -34,11 +36,16 @@ def compute_results():
     restart_cluster(cluster)
     assert wait_until(lambda: sum_metric(cluster, "cdg_archive_missing_objects") == 1)
     if not IS_CONTROL:
-        cluster.run_command("threads", "delete", "shop/first", "--yes")
+        cluster.run_command("threads", "delete", "shop/first", "--yes", check=False)
 
     print(laptop.run_shell("cdg sync", check=False).stdout)
     log = laptop.run_shell("cdg init --thread shop/first; cdg log --oneline", check=False)
-    return "the prompt is kept", f"the prompt is {'kept' if PROMPT in log.stdout else 'lost'}"
+    messages = cluster.read_messages("shop/first")
+    actual = {
+        "on the replica": PROMPT in log.stdout,
+        "on the cluster": not isinstance(messages, RpcError) and PROMPT in messages,
+    }
+    return dict.fromkeys(actual, True), actual
 
 
 run_comparison(compute_results)

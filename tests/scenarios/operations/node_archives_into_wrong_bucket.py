@@ -8,8 +8,8 @@ In the control all files name one bucket.
 """
 
 # /// cases
-# default = { duration_s = 25, failure = 'got .\d+ unreadable threads' }
-# added_node = { duration_s = 35, failure = 'got .\d+ unreadable threads' }
+# default = { duration_s = 25 }
+# added_node = { duration_s = 35 }
 # ///
 
 import sys

@@ -5,7 +5,7 @@ object. In the control the delay has not passed.
 """
 
 # /// cases
-# default = { duration_s = 45, failure = 'got .*object \w+ was not found' }
+# default = { duration_s = 45 }
 # ///
 
 import shutil

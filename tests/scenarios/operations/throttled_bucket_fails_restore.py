@@ -4,7 +4,7 @@ S3 expects a client to repeat such a request with backoff. --control sends no su
 """
 
 # /// cases
-# default = { duration_s = 12, failure = 'got 1 after .*a request to object storage failed' }
+# default = { duration_s = 12 }
 # ///
 
 import time

@@ -226,6 +226,18 @@ impl RequestClient {
         .map(drop)
     }
 
+    /// As [`Self::delete_thread`], but also if the bucket has lost objects of `thread`.
+    pub fn force_delete_thread(&mut self, thread: &ThreadName) -> Result<(), SyncError> {
+        match self.delete_thread(thread) {
+            Err(SyncError::Invalid(_)) => {
+                let thread = thread.clone();
+                self.send_request(&Request::ForceDeleteThread { thread })
+                    .map(drop)
+            }
+            result => result,
+        }
+    }
+
     pub fn send_request(&mut self, request: &Request) -> Result<Response, SyncError> {
         Ok(self.send_requests(std::slice::from_ref(request))?.remove(0))
     }

@@ -9,6 +9,7 @@ use cdg_wire::{ALL_PROJECTS, AccessRole, Identity, ShardId, ThreadName};
 use super::actor_order::encode_order;
 use super::pointer::{LogRange, ObjectPointer, find_object_number};
 use super::reads::list_pointers;
+use super::refill::encode_digest;
 use crate::catalog::list_threads;
 use crate::entry::{Content, Entry};
 use crate::items::write_item_deletion;
@@ -97,15 +98,15 @@ pub struct SourceRange {
 pub struct Candidate {
     pub source: SourceRange,
     pub content: Vec<u8>,
-    /// By the end offsets of their entries.
-    pub actor_orders: Vec<(u64, Vec<u8>)>,
+    /// Writes the digests and the actor orders of the entries.
+    pub entry_records: WriteBatch,
 }
 
 /// A [`Candidate`] whose content the bucket has confirmed.
 pub struct StoredObject {
     pub pointer: ObjectPointer,
     pub source: SourceRange,
-    pub actor_orders: Vec<(u64, Vec<u8>)>,
+    pub entry_records: WriteBatch,
 }
 
 /// The first entries of a gap, each with whether its chunk moves.
@@ -140,14 +141,19 @@ impl Candidate {
         let mut candidate = Self {
             source: selection.source,
             content: Vec::with_capacity(selection.byte_count),
-            actor_orders: Vec::new(),
+            entry_records: WriteBatch::default(),
         };
         for (entry, _) in selection.entries.iter().filter(|(_, is_moved)| *is_moved) {
             let chunk = log.read_stored_chunk(entry)?;
             candidate.content.extend_from_slice(chunk.as_bytes());
             if entry.ranges.len() > 1 && entry.chunk.byte_count <= MAX_ORDERED_CHUNK_BYTES {
                 let order = encode_order(&entry.ranges, &chunk)?;
-                candidate.actor_orders.push((entry.end.offset, order));
+                let key = ThreadKey::ActorOrder.build(thread, entry.end.offset);
+                candidate.entry_records.put(key, order);
+            }
+            if let Some(digest) = encode_digest(&entry.ranges, chunk.decode_runs()?) {
+                let key = ThreadKey::Digest.build(thread, entry.end.offset);
+                candidate.entry_records.put(key, digest);
             }
         }
         Ok(Some(candidate))
@@ -239,9 +245,7 @@ pub(crate) fn write_pointer(
         build_pointer_key(&log.name, pointer.get_number()),
         pointer.encode(),
     );
-    for (end_offset, order) in object.actor_orders {
-        batch.put(ThreadKey::ActorOrder.build(&log.name, end_offset), order);
-    }
+    batch.operations.extend(object.entry_records.operations);
     // A backup must not hold an earlier entry without its pieces.
     write_erasure_version(&mut batch);
     Ok(Some(batch))

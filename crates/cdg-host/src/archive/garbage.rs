@@ -3,9 +3,16 @@
 //! A leader *marks* each listed object without a pointer, and deletes it once the mark is old. The marks are in
 //! the shard, so they survive restarts, and a shard that returns to an earlier state loses them.
 //!
+//! Ages use the shard's *garbage clock*: the sum of the monotonic time for which its leaders have observed marks.
+//!
 //! ```text
-//! 'y' term id    the time of the mark, in Unix milliseconds (u64, little-endian)
+//! 'y'            the garbage clock; absent while there is no mark
+//! 'y' term id    its value when the object was marked
+//!
+//! time = version milliseconds:u64
 //! ```
+//!
+//! Release 0.4 stores a Unix time without a version. Each release replaces the other's marks, which restarts the delay.
 
 use std::collections::BTreeSet;
 
@@ -16,10 +23,13 @@ use super::reads::visit_pointers;
 use crate::keys::{GARBAGE_BOUNDS, parse_thread_name};
 use crate::store::{ReadError, ShardReader, WriteBatch};
 
+const FORMAT_VERSION: u8 = 2;
+const CLOCK_KEY: &[u8] = GARBAGE_BOUNDS.0;
+
 /// The result of comparing the bucket with one shard.
 #[derive(Default)]
 pub struct GarbagePlan {
-    /// Adds the missing marks, and deletes those of objects that are gone or have a pointer.
+    /// Advances the clock, adds the missing marks, and deletes those of objects that are gone or have a pointer.
     pub mark_changes: WriteBatch,
     pub expired_names: Vec<ObjectName>,
     pub pointer_count: usize,
@@ -39,17 +49,27 @@ fn parse_mark(key: &[u8], value: &[u8]) -> Option<(ObjectName, u64)> {
         term: u64::from_be_bytes(*term),
         id: id.try_into().ok()?,
     };
-    Some((name, u64::from_le_bytes(value.try_into().ok()?)))
+    Some((name, parse_time(value)?))
+}
+
+fn encode_time(time_ms: u64) -> Vec<u8> {
+    [&[FORMAT_VERSION][..], &time_ms.to_le_bytes()].concat()
+}
+
+fn parse_time(value: &[u8]) -> Option<u64> {
+    let bytes = value.strip_prefix(&[FORMAT_VERSION])?;
+    Some(u64::from_le_bytes(bytes.try_into().ok()?))
 }
 
 impl GarbagePlan {
     /// The caller has led `shard` in `term` since before it listed `names`, and is storing no object of it.
+    /// `elapsed_ms` is the monotonic time since it read the last plan that it has applied in `term`, or 0.
     pub fn read(
         reader: &mut dyn ShardReader,
         shard: ShardId,
         term: u64,
         mut names: BTreeSet<ObjectName>,
-        unix_ms: u64,
+        elapsed_ms: u64,
         delay_ms: u64,
     ) -> Result<Self, ReadError> {
         let mut plan = Self::default();
@@ -62,10 +82,18 @@ impl GarbagePlan {
         })?;
         // A later leader may be about to commit the pointers of the others.
         names.retain(|name| name.term <= term);
-        let (start, end) = GARBAGE_BOUNDS;
-        reader.scan(shard, start, end, &mut |key, value| {
+        let clock = reader.get(shard, CLOCK_KEY)?;
+        let now_ms = (clock.as_deref().and_then(parse_time))
+            .map_or(0, |time_ms| time_ms.saturating_add(elapsed_ms));
+        if !names.is_empty() {
+            plan.mark_changes.put(CLOCK_KEY, encode_time(now_ms));
+        } else if clock.is_some() {
+            plan.mark_changes.delete(CLOCK_KEY);
+        }
+        let (start, end) = ([CLOCK_KEY, &[0]].concat(), GARBAGE_BOUNDS.1);
+        reader.scan(shard, &start, end, &mut |key, value| {
             match parse_mark(key, &value).filter(|(name, _)| names.remove(name)) {
-                Some((name, mark_ms)) if mark_ms.saturating_add(delay_ms) <= unix_ms => {
+                Some((name, mark_ms)) if mark_ms.saturating_add(delay_ms) <= now_ms => {
                     plan.expired_names.push(name)
                 }
                 Some(_) => {}
@@ -74,7 +102,7 @@ impl GarbagePlan {
             true
         })?;
         for name in names {
-            (plan.mark_changes).put(build_mark_key(name), unix_ms.to_le_bytes().to_vec());
+            (plan.mark_changes).put(build_mark_key(name), encode_time(now_ms));
         }
         Ok(plan)
     }
@@ -90,9 +118,9 @@ mod tests {
     const TERM: u64 = 5;
     const DELAY_MS: u64 = 100;
 
-    fn apply_plan(shards: &mut MemoryShards, names: &[ObjectName], unix_ms: u64) -> GarbagePlan {
+    fn apply_plan(shards: &mut MemoryShards, names: &[ObjectName], elapsed_ms: u64) -> GarbagePlan {
         let names = names.iter().copied().collect();
-        let plan = GarbagePlan::read(shards, 0, TERM, names, unix_ms, DELAY_MS).unwrap();
+        let plan = GarbagePlan::read(shards, 0, TERM, names, elapsed_ms, DELAY_MS).unwrap();
         shards.apply(0, &plan.mark_changes);
         plan
     }
@@ -118,21 +146,35 @@ mod tests {
         // A pointer that returns ends the mark of its object, so the delay starts again.
         assert_eq!(apply_plan(shards, &names, 1000).expired_names, []);
         shards.apply(0, &addition);
-        assert_eq!(apply_plan(shards, &names, 1099).expired_names, []);
-        let plan = apply_plan(shards, &names, 1100);
+        assert_eq!(apply_plan(shards, &names, 99).expired_names, []);
+        let plan = apply_plan(shards, &names, 1);
         assert_eq!(plan.expired_names, names[..2]);
         assert_eq!((plan.pointer_count, plan.referenced_bytes), (1, 7));
         assert_eq!(
-            apply_plan(shards, &[], 1100).missing_objects,
+            apply_plan(shards, &[], 0).missing_objects,
             [(names[3], "p/t".parse().ok())]
         );
         shards.apply(0, &removal);
-        assert_eq!(apply_plan(shards, &names[2..], 1200).expired_names, []);
+        assert_eq!(apply_plan(shards, &names[2..], 100).expired_names, []);
         assert_eq!(
-            apply_plan(shards, &names[2..], 1300).expired_names,
+            apply_plan(shards, &names[2..], 100).expired_names,
             names[3..]
         );
-        apply_plan(shards, &[], 1300);
+        apply_plan(shards, &[], 0);
         assert_eq!(shards.get_byte_count(), 0);
+    }
+
+    #[test]
+    fn a_mark_with_a_unix_time_restarts_the_delay() {
+        let name = ObjectName {
+            term: TERM,
+            id: [1; 16],
+        };
+        let (shards, mut batch) = (&mut MemoryShards::default(), WriteBatch::default());
+        batch.put(build_mark_key(name), 1u64.to_le_bytes().to_vec());
+        shards.apply(0, &batch);
+        assert_eq!(apply_plan(shards, &[name], 1000).expired_names, []);
+        assert_eq!(apply_plan(shards, &[name], 99).expired_names, []);
+        assert_eq!(apply_plan(shards, &[name], 1).expired_names, [name]);
     }
 }

@@ -8,8 +8,9 @@ use cdg_delta::DecodeError;
 
 use super::pointer::{ObjectPointer, find_object_number};
 use super::reads::list_pointers;
+use super::refill::{delete_entry_records, scan_object_entries};
 use crate::entry::{Content, Entry};
-use crate::keys::{ThreadKey, build_pointer_key};
+use crate::keys::build_pointer_key;
 use crate::log_reader::LogReader;
 use crate::rewrite::LogWriter;
 use crate::store::{ReadError, WriteBatch};
@@ -57,20 +58,15 @@ fn recall_object(
     writer: &mut LogWriter,
     pointer: &ObjectPointer,
 ) -> Result<(), ReadError> {
-    let (mut entries, range) = (Vec::new(), pointer.range);
-    log.scan_entries(range.start_offset, |entry| {
-        let has_more = entry.end.offset < range.end_offset;
-        if find_object_number(&entry) == Some(pointer.get_number()) {
-            entries.push(entry);
-        }
-        has_more
+    let mut entries = Vec::new();
+    scan_object_entries(log, pointer, pointer.range.start_offset, |entry| {
+        entries.push(entry);
+        true
     })?;
     for mut entry in entries {
         entry.chunk.content = Content::Inline(log.read_stored_chunk(&entry)?.as_bytes().clone());
         let mut batch = WriteBatch::default();
-        if entry.ranges.len() > 1 {
-            batch.delete(ThreadKey::ActorOrder.build(&log.name, entry.end.offset));
-        }
+        delete_entry_records(&mut batch, &log.name, &entry);
         match log.redact_entry(&entry)? {
             Some(chunk) => writer.replace_chunk(log, entry, &chunk, batch)?,
             None => writer.write_entry(entry, batch),

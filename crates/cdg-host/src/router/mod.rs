@@ -186,6 +186,13 @@ impl Host {
         result
     }
 
+    /// Replaces the list of the objects of `shard` that the bucket has lost. Writers are then asked for their deltas, and
+    /// only a forced deletion of their threads is accepted. The list ends with the leadership.
+    pub fn set_lost_objects(&mut self, shard: ShardId, objects: crate::archive::LostObjects) {
+        (self.shard_host).set_lost_objects(&self.context, shard, objects);
+        self.dispatch_events();
+    }
+
     /// Advances the monotonic time. Call it every 10 to 100 ms.
     pub fn handle_tick(&mut self, now_ms: u64) {
         let context = &mut self.context;

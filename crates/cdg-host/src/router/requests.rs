@@ -9,6 +9,7 @@ use cdg_wire::{
 
 use super::{Host, JobOutput};
 use crate::ConnectionId;
+use crate::archive::refill::check_lost_objects;
 use crate::audit::AuditAction;
 use crate::blobs::check_stored_erasures;
 use crate::catalog::{self, ThreadStatus};
@@ -95,7 +96,7 @@ impl Host {
             self.context.config.shard_count,
         );
         let shard = match request {
-            Request::DeleteThread { thread } => {
+            Request::DeleteThread { thread } | Request::ForceDeleteThread { thread } => {
                 identity.check_role(thread.get_project(), AccessRole::Admin)?;
                 get_thread_shard(thread, shard_count)
             }
@@ -145,6 +146,10 @@ impl Host {
             }
             return;
         }
+        let lost_ids = match &request {
+            Request::DeleteThread { thread } => self.shard_host.list_lost_objects(shard, thread),
+            _ => Default::default(),
+        };
         let context = &self.context;
         let identity = context.connections[&connection].identity.clone();
         let (cluster, unix_ms) = (context.get_cluster(), context.get_unix_ms());
@@ -163,7 +168,8 @@ impl Host {
                         next_after,
                     }))
                 }
-                Request::DeleteThread { thread } => {
+                Request::DeleteThread { thread } | Request::ForceDeleteThread { thread } => {
+                    check_lost_objects(&mut LogReader::new(reader, shard, &thread), &lost_ids)?;
                     prepare_deletion(reader, shard, cluster?, thread, identity.user.clone())
                 }
                 Request::SetFingerprint {

@@ -2,13 +2,14 @@
 //!
 //! After a restore, a replica may hold the files part of a lost chunk and never have received its
 //! transcript. It uploads what it has, so that its own edits can follow. Every sync lists such
-//! entries, and any replica that holds their text backfills them.
+//! entries, and any replica that holds their text backfills them. The same holds for the [entries of lost objects](crate::archive::refill).
 
 use cdg_wire::{DeltaRange, Identity, Refusal, Restoration};
 
 use super::ShardHost;
 use super::events::LogChange;
 use super::thread::{BackfillResult, RewriteOutcome, TranscriptBackfill};
+use crate::archive::refill::Refill;
 use crate::backfill::backfill_entry;
 use crate::context::Context;
 use crate::entry::Entry;
@@ -62,16 +63,20 @@ impl ShardHost {
             return;
         };
         let (id, identity) = (session.thread, session.identity.clone());
-        let entry_offset = thread
-            .missing_transcripts
-            .contains_key(&offset)
-            .then_some(offset);
+        let entry_offset = (thread.missing_transcripts.contains_key(&offset)
+            || thread.lost_entries.contains_key(&offset))
+        .then_some(offset);
+        let thread = &self.threads[id];
+        let refill = Refill {
+            lost_ids: self.list_lost_objects(thread.shard, &thread.name),
+            reader_version: thread.reader_version,
+        };
         let (class, item) = (chunk.get_job_class(), chunk.get_item());
         self.start_rewrite(
             context,
             id,
             class,
-            move |log, writer| apply_backfill(log, writer, chunk, entry_offset, &identity),
+            move |log, writer| apply_backfill(log, writer, chunk, entry_offset, &identity, &refill),
             move |result| RewriteOutcome::Backfill {
                 connection,
                 offset,
@@ -96,6 +101,7 @@ impl ShardHost {
             self.threads[id]
                 .missing_transcripts
                 .remove(&part.start.offset);
+            self.threads[id].lost_entries.remove(&(part.end.offset - 1));
             self.record_restored_entry(id, part);
         }
         let records = parts
@@ -146,6 +152,7 @@ fn apply_backfill(
     chunk: UploadedChunk,
     entry_offset: Option<u64>,
     identity: &Identity,
+    refill: &Refill,
 ) -> Result<Option<BackfillResult>, Refusal> {
     let Some(chunk) = chunk.read_chunk(log)? else {
         return Ok(None);
@@ -155,7 +162,10 @@ fn apply_backfill(
     let entry = entry_offset
         .map(|offset| log.read_entry(offset))
         .transpose()?;
-    let entries = entry.map(|entry| backfill_entry(log, writer, entry, runs, identity));
+    let entries = entry.map(|entry| match entry.chunk.has_transcript {
+        true => (refill.write_entry(log, writer, entry, runs, identity)).map(Vec::from_iter),
+        false => backfill_entry(log, writer, entry, runs, identity),
+    });
     Ok(Some(BackfillResult {
         offered_ranges,
         entries: entries.transpose()?.unwrap_or_default(),

@@ -1,5 +1,6 @@
 //! What the shard host reports to the router, and what its jobs return.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use crate::entry::Entry;
 use crate::index::LogIndex;
 use crate::jobs::Job;
 use crate::loading::Records;
-use crate::store::MemoryShards;
+use crate::store::{MemoryShards, ReadError};
 use crate::{ConnectionId, ThreadId};
 
 pub(crate) enum ShardEvent {
@@ -107,5 +108,6 @@ pub(crate) enum ThreadJobOutput {
         has_cursors: Result<bool, Refusal>,
     },
     Step(ConnectionId, StepEvent),
+    LostEntries(Result<BTreeMap<u64, DeltaRanges>, ReadError>),
     Rewritten(PendingRewrite),
 }

@@ -7,6 +7,7 @@ use super::ShardHost;
 use super::events::{LogChange, ShardEvent, ShardJobOutput, ThreadJobOutput};
 use super::thread::{LoadWaiter, Thread};
 use crate::archive::is_pointer_key;
+use crate::archive::refill::list_lost_entries;
 use crate::context::Context;
 use crate::deletion::{create_deletion_refusal, write_first_actors};
 use crate::index::LogIndex;
@@ -45,9 +46,13 @@ impl ShardHost {
     pub(super) fn load_thread(&mut self, context: &Context, id: ThreadId) {
         let is_leader = context.shards[self.threads[id].shard].is_leader;
         let unix_ms = context.get_unix_ms();
+        let lost_ids = self.list_lost_objects(self.threads[id].shard, &self.threads[id].name);
         self.spawn_job(id, JobClass::Read, move |log| ThreadJobOutput::Loaded {
             is_leader,
-            result: read_thread(log, is_leader, unix_ms),
+            result: read_thread(log, is_leader, unix_ms).and_then(|(index, mut records)| {
+                records.lost_entries = list_lost_entries(log, &lost_ids)?;
+                Ok((index, records))
+            }),
         });
     }
 
@@ -91,6 +96,7 @@ impl ShardHost {
         (thread.index, thread.redactions) = (index, records.redactions);
         (thread.missing_transcripts, thread.state_hashes) =
             (records.missing_transcripts, records.state_hashes);
+        thread.lost_entries.extend(records.lost_entries);
         thread.reader_version = records.reader_version;
         thread.install_coverage(records.coverage, is_leader);
         let waiters = thread.load_waiters.take();
@@ -162,6 +168,7 @@ impl ShardHost {
     /// Forgets all threads of `shard`, which this node does not lead, and redirects their sessions.
     pub fn unload_shard(&mut self, context: &mut Context, shard: ShardId) {
         self.deleted_threads.remove(&shard);
+        self.lost_objects.remove(&shard);
         let refusal = context.shards[shard].create_redirect();
         for thread in self.threads.list_ids(shard) {
             self.unload_thread(context, thread, &refusal);

@@ -48,6 +48,7 @@ pub(crate) use self::thread_table::ThreadTable;
 use self::upload_state::StepEvent;
 pub(crate) use self::upload_state::UploadStep;
 use self::validations::RemoteValidations;
+use crate::archive::LostObjects;
 use crate::context::Context;
 use crate::jobs::JobClass;
 use crate::log_reader::LogReader;
@@ -61,6 +62,8 @@ pub(crate) struct ShardHost {
     sessions: FxHashMap<ConnectionId, Session>,
     /// The proposed deletions of each shard, in order. The applied state does not show them.
     deleted_threads: BTreeMap<ShardId, VecDeque<ThreadName>>,
+    /// For the shards that this node leads.
+    lost_objects: BTreeMap<ShardId, LostObjects>,
     /// The threads with unanswered offers.
     negotiating_threads: BTreeSet<ThreadId>,
     /// The threads that may have unfinished uploads in pieces.
@@ -127,6 +130,7 @@ impl ShardHost {
                 }
                 self.resume_step(context, connection, event)
             }
+            ThreadJobOutput::LostEntries(entries) => self.install_lost_entries(id, entries),
             ThreadJobOutput::Rewritten(rewrite) => self.continue_rewrite(context, id, rewrite),
         }
     }

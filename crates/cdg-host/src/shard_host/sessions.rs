@@ -322,6 +322,13 @@ impl ShardHost {
         context
             .outbox
             .send_frame(connection, ServerFrame::Opened(info));
+        // The client must refill these before it sends digests, which could not be checked.
+        if session.has_write_role
+            && !thread.lost_entries.is_empty()
+            && let Some(frame) = thread.list_missing_transcripts(|_, _| true)
+        {
+            context.outbox.send_frame(connection, frame);
+        }
         self.finish_opening(connection, DownloadRequest::Open(request.position));
         Ok(())
     }

@@ -57,6 +57,8 @@ pub(crate) struct Thread {
     pub(super) items: ItemTable,
     /// The committed entries that lack their transcripts, by start offset.
     pub missing_transcripts: BTreeMap<u64, DeltaRanges>,
+    /// See [`crate::archive::refill::list_lost_entries`].
+    pub(super) lost_entries: BTreeMap<u64, DeltaRanges>,
     pub restorations: Restorations,
     /// One report for each value of a key's first byte.
     pub(super) state_hashes: BTreeMap<u8, StateHashReport>,
@@ -92,6 +94,7 @@ impl Thread {
             coverage: Coverage::default(),
             items: ItemTable::default(),
             missing_transcripts: BTreeMap::new(),
+            lost_entries: BTreeMap::new(),
             restorations: Restorations::default(),
             state_hashes: BTreeMap::new(),
             pending: VecDeque::new(),
@@ -128,14 +131,14 @@ impl Thread {
         })
     }
 
-    /// Returns the frame that tells a writer which transcripts the log lacks, up to a bounded number
+    /// Returns the frame that tells a writer which transcripts and archived chunks the log lacks, up to a bounded number
     /// of ranges. `filter` gets the start offset and the deltas of each entry.
     pub fn list_missing_transcripts(
         &self,
         filter: impl Fn(u64, &[DeltaRange]) -> bool,
     ) -> Option<ServerFrame> {
         let mut range_count = 0;
-        let entries = (self.missing_transcripts.iter())
+        let entries = (self.lost_entries.iter().chain(&self.missing_transcripts))
             .filter(|&(&offset, ranges)| filter(offset, ranges))
             .take_while(|(_, ranges)| {
                 range_count += ranges.len();
@@ -166,7 +169,8 @@ impl Thread {
         self.index.get_memory_bytes()
             + (self.converted_keys.as_deref()).map_or(0, MemoryShards::get_byte_count)
             + self.redactions.get_memory_bytes()
-            + self.missing_transcripts.len() * size_of::<(u64, DeltaRanges)>()
+            + (self.missing_transcripts.len() + self.lost_entries.len())
+                * size_of::<(u64, DeltaRanges)>()
             + self.restorations.get_memory_bytes()
             + self.state_hashes.len() * size_of::<StateHashReport>()
     }

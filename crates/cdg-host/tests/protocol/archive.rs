@@ -3,13 +3,15 @@
 use std::ops::Range;
 use std::sync::mpsc;
 
-use cdg_delta::{Chunk, Run};
+use cdg_delta::{Chunk, Run, RunBody};
 use cdg_host::archive::{
     Candidate, IdlePage, ObjectName, ObjectPointer, StoredObject, visit_pointers,
 };
 use cdg_host::count_unfinished_redactions;
 use cdg_sync::SyncError;
-use cdg_wire::{Request, Response, ShardId, Version, get_thread_shard};
+use cdg_wire::{
+    ClientFrame, Refusal, Request, Response, ShardId, Upload, Version, get_thread_shard,
+};
 use rand::prelude::*;
 
 use crate::bucket::BucketReader;
@@ -50,7 +52,7 @@ fn store_object(world: &mut World, gap: Range<u64>) -> Option<StoredObject> {
     Some(StoredObject {
         pointer,
         source: candidate.source,
-        actor_orders: candidate.actor_orders,
+        entry_records: candidate.entry_records,
     })
 }
 
@@ -307,4 +309,104 @@ fn random_uploads_redactions_and_failovers_beside_archiving_converge() {
         }
     }
     assert!(pointer_count > 10, "{pointer_count}");
+}
+
+/// Empties the bucket, and tells the leader about it.
+fn lose_objects(world: &mut World) {
+    world.bucket.is_unavailable = true;
+    world.job_duration_ms = 5;
+    let ids = list_pointers(world)
+        .into_iter()
+        .map(|pointer| pointer.name.id);
+    let objects = [(parse_name(THREAD), ids.collect())].into();
+    (world.nodes[world.leader].host).set_lost_objects(get_shard(), objects);
+    world.advance_time(20);
+}
+
+#[test]
+fn any_writer_refills_the_joined_entries_of_a_lost_object() {
+    for has_actor_orders in [true, false] {
+        let mut world = World::new_tiny();
+        let mut writers = [1, 2].map(|actor| (Writer::new(actor), world.add_replica()));
+        let mut parents = None;
+        for index in 0..40 {
+            let (writer, replica) = &mut writers[index / 2 % 2];
+            world.sync_replica(*replica).unwrap();
+            let mut run = writer.write_random_message(20);
+            if let Some(parent) = parents.replace(run.header.get_last_id()) {
+                run.header.parents = [parent].into_iter().collect();
+            }
+            world.save_run(*replica, run);
+            world.sync_replica(*replica).unwrap();
+            world.copy_replica(*replica);
+        }
+        let holder = world.add_replica_with(THREAD, "other:write", Default::default());
+        world.sync_replica(holder).unwrap();
+        world.cut_connections();
+        world.advance_time(200);
+        let expected = world.list_host_runs();
+        let mut object = store_object(&mut world, 0..u64::MAX).unwrap();
+        (object.entry_records.operations).retain(|operation| {
+            has_actor_orders || operation.get_fields().1.iter().nth_back(8) != Some(&b'o')
+        });
+        assert!(commit_object(&mut world, object));
+        world.elect_leader(1);
+        lose_objects(&mut world);
+
+        world.sync_replica(holder).unwrap();
+        assert!(list_pointers(&world).is_empty());
+        assert!(world.list_host_runs() == expected);
+        world.add_replica();
+        world.assert_convergence();
+        assert_eq!(world.get_metrics().cursor_mismatch_count, 0);
+    }
+}
+
+#[test]
+fn refill_is_verified_and_redacted() {
+    let mut world = World::new_tiny();
+    let redaction = upload_secret(&mut world);
+    let (secret, outdated) = (world.list_host_runs().remove(0), world.copy_replica(0));
+    archive_thread(&mut world);
+    let mut connection = world.open_raw_session("root:admin");
+    lose_objects(&mut world);
+    let forgery = Run {
+        body: RunBody::from_text("key=xyz".to_owned()),
+        ..secret.clone()
+    };
+    let upload = Upload::Chunk(Chunk::encode(&[forgery]));
+    let offset = secret.header.get_delta_count() as u64 - 1;
+    world.send_frame(
+        &mut connection,
+        ClientFrame::TranscriptBackfill { offset, upload },
+    );
+    world.advance_time(100);
+
+    let redactor = world.add_replica();
+    world.save_run(redactor, redaction);
+    world.set_live(redactor, true);
+    world.wait_until(|world| world.replicas[redactor].store.get_unacknowledged_count() == 0);
+    world.set_live(redactor, false);
+    world.sync_replica(outdated).unwrap();
+    wait_until_erased(&mut world);
+    assert!(list_pointers(&world).is_empty());
+    assert_eq!(world.list_stored_runs()[0].body.get_text(), "key=***");
+    world.assert_convergence();
+}
+
+#[test]
+fn only_a_forced_deletion_erases_a_thread_with_a_lost_object() {
+    let mut world = World::new();
+    upload_secret(&mut world);
+    archive_thread(&mut world);
+    lose_objects(&mut world);
+    world.job_duration_ms = 0;
+    let thread = parse_name(THREAD);
+    let request = Request::DeleteThread {
+        thread: thread.clone(),
+    };
+    let response = world.send_request("admin:admin", request);
+    assert!(matches!(response, Err(Refusal::Invalid(_))), "{response:?}");
+    let response = world.send_request("admin:admin", Request::ForceDeleteThread { thread });
+    assert!(matches!(response, Ok(Response::Done)) && list_pointers(&world).is_empty());
 }

@@ -4,25 +4,42 @@
 //! PREFIX/CLUSTER_ID-RESTORE_ID/SHARD/TERM-ID
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cdg_host::archive::ObjectName;
+use cdg_host::archive::{ObjectName, ObjectPointer};
 use cdg_wire::ShardId;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, Result, RetryConfig};
 
+use super::format::{get_segment_count, get_segment_range, get_stored_bytes};
 use super::http_client::BlockingClient;
 use super::settings::ArchiveSettings;
 use crate::{ClusterId, RestoreId};
 
-const MAX_RETRY_COUNT: usize = 2;
-/// No retry starts later.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// How a failed request is repeated, with exponential backoff.
+pub(crate) struct RetryLimits {
+    max_count: usize,
+    /// No retry starts later.
+    timeout: Duration,
+}
+
+impl RetryLimits {
+    /// A node's passes and its clients repeat their work anyway.
+    pub const SHORT: Self = Self {
+        max_count: 2,
+        timeout: Duration::from_secs(5),
+    };
+    /// A failed restore starts again from its first object.
+    pub const LONG: Self = Self {
+        max_count: usize::MAX,
+        timeout: Duration::from_secs(120),
+    };
+}
 
 pub(crate) struct Bucket {
     pub(super) settings: ArchiveSettings,
@@ -36,6 +53,7 @@ impl Bucket {
         settings: ArchiveSettings,
         cluster_id: ClusterId,
         restore_id: RestoreId,
+        retry_limits: RetryLimits,
     ) -> Result<Self> {
         let store = AmazonS3Builder::new()
             .with_endpoint(&settings.endpoint)
@@ -48,8 +66,8 @@ impl Bucket {
             // Not every compatible service has the request that deletes several objects.
             .with_disable_bulk_delete(true)
             .with_retry(RetryConfig {
-                max_retries: MAX_RETRY_COUNT,
-                retry_timeout: RETRY_TIMEOUT,
+                max_retries: retry_limits.max_count,
+                retry_timeout: retry_limits.timeout,
                 ..RetryConfig::default()
             })
             .build()?;
@@ -71,7 +89,7 @@ impl Bucket {
         self.build_shard_path(shard).join(file_name)
     }
 
-    pub async fn put_object(&self, shard: ShardId, name: ObjectName, bytes: Vec<u8>) -> Result<()> {
+    pub async fn put_object(&self, shard: ShardId, name: ObjectName, bytes: Bytes) -> Result<()> {
         let path = self.build_path(shard, name);
         self.store.put(&path, bytes.into()).await.map(drop)
     }
@@ -89,15 +107,26 @@ impl Bucket {
         self.store.get_range(&path, range).await
     }
 
-    /// Ignores the names that this program does not write.
-    pub async fn list_objects(&self, shard: ShardId) -> Result<BTreeSet<ObjectName>> {
+    /// Returns the stored bytes of an object, without verifying them.
+    pub async fn read_object(&self, shard: ShardId, pointer: &ObjectPointer) -> Result<Vec<u8>> {
+        let mut object = Vec::with_capacity(get_stored_bytes(pointer));
+        for index in 0..get_segment_count(pointer) {
+            let range = object.len()..get_segment_range(pointer, index).end;
+            object.extend_from_slice(&self.read_range(shard, pointer.name, range).await?);
+        }
+        Ok(object)
+    }
+
+    /// Returns the size of each object. Ignores the names that this program does not write.
+    pub async fn list_objects(&self, shard: ShardId) -> Result<BTreeMap<ObjectName, u64>> {
         let mut listing = self.store.list(Some(&self.build_shard_path(shard)));
-        let mut names = BTreeSet::new();
+        let mut sizes = BTreeMap::new();
         while let Some(object) = listing.try_next().await? {
             let name = object.location.filename().and_then(parse_name);
-            names.extend(name.filter(|&name| self.build_path(shard, name) == object.location));
+            let name = name.filter(|&name| self.build_path(shard, name) == object.location);
+            sizes.extend(name.map(|name| (name, object.size)));
         }
-        Ok(names)
+        Ok(sizes)
     }
 
     pub async fn delete_objects(&self, shard: ShardId, names: &[ObjectName]) -> Result<()> {

@@ -21,6 +21,12 @@ pub(super) const SEGMENT_BYTES: usize = 2 << 20;
 #[error("the content of object {0} does not match its pointer")]
 pub(crate) struct DamagedObject(String);
 
+impl DamagedObject {
+    pub(super) fn new(pointer: &ObjectPointer) -> Self {
+        Self(hex::encode(pointer.name.id))
+    }
+}
+
 pub(super) fn get_segment_count(pointer: &ObjectPointer) -> usize {
     pointer.byte_count.div_ceil(SEGMENT_BYTES)
 }
@@ -64,15 +70,15 @@ pub(super) fn decrypt_segment(
 ) -> Result<Vec<u8>, DamagedObject> {
     let (key, nonce, data) = create_cipher(pointer, index);
     let plaintext = key.open_in_place(nonce, data, &mut segment);
-    let length = (plaintext.map(|plaintext| plaintext.len()))
-        .map_err(|_| DamagedObject(hex::encode(pointer.name.id)))?;
+    let length =
+        (plaintext.map(|plaintext| plaintext.len())).map_err(|_| DamagedObject::new(pointer))?;
     segment.truncate(length);
     Ok(segment)
 }
 
 pub(crate) fn verify_object(pointer: &ObjectPointer, object: &[u8]) -> Result<(), DamagedObject> {
     if !object.starts_with(HEADER) || object.len() != get_stored_bytes(pointer) {
-        return Err(DamagedObject(hex::encode(pointer.name.id)));
+        return Err(DamagedObject::new(pointer));
     }
     (0..get_segment_count(pointer)).try_for_each(|index| {
         let segment = object[get_segment_range(pointer, index)].to_vec();

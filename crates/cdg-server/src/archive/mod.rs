@@ -5,12 +5,14 @@
 mod bucket;
 mod format;
 mod http_client;
+mod inventory;
 mod passes;
 mod segment_cache;
 mod service;
 mod settings;
+mod verification;
 
-pub(crate) use self::bucket::Bucket;
+pub(crate) use self::bucket::{Bucket, RetryLimits};
 pub(crate) use self::format::{get_stored_bytes, verify_object};
 pub(crate) use self::passes::run_passes;
 pub(crate) use self::service::{Archive, MAX_RANGE_BYTES, ObjectRequest, limit_object_reads};

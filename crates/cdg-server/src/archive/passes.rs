@@ -2,25 +2,28 @@
 //!
 //! The two steps never overlap, so no object that this node may still commit is taken for garbage.
 //!
-//! Invariant: a pass stores objects only in a bucket that lists all objects of the shards that this node leads.
-//! Any other bucket is not the cluster's, or loses objects, and the nodes would give up their copies for it.
+//! Invariant: a pass stores objects in *rounds*, each after an inventory in which the bucket has every object of the
+//! shards that this node leads. Any other bucket is not the cluster's, or loses objects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use cdg_host::archive::garbage::GarbagePlan;
+use bytes::Bytes;
 use cdg_host::archive::{Candidate, IdlePage, ObjectName, ObjectPointer, StoredObject};
-use cdg_node::ShardRequest;
+use cdg_node::NodeId;
 use cdg_wire::{Refusal, ShardId, ThreadName, Version, get_thread_shard};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::bucket::Bucket;
-use super::format::encrypt_object;
+use super::format::{DamagedObject, encrypt_object};
+use super::inventory::InventoryState;
 use super::service::Archive;
-use crate::counters::ArchiveInventory;
+use super::verification::Verifier;
+use crate::forwarding::RequestForwarder;
 use crate::inbox::Inbox;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -30,44 +33,87 @@ const MAX_BACKUP_PAUSE: Duration = Duration::from_secs(30);
 const CONCURRENT_THREAD_COUNT: usize = 4;
 /// Bounds the memory of a pass. With more idle threads, it reads the catalogs again.
 const MAX_LISTED_THREAD_COUNT: usize = 200_000;
-/// A healthy shard's replicas have all fsynced what was committed this long ago.
-const HEALTH_DELAY: Duration = Duration::from_secs(3);
-/// For one shard and pass.
-const MAX_LOGGED_MISSING_COUNT: usize = 10;
 
 /// The time of a thread's last upload, and its name.
 type ActivityKey = (u64, ThreadName);
+/// The log ranges that a pass has yet to archive.
+type GapQueue = Mutex<VecDeque<(ThreadName, Range<u64>)>>;
 
-struct Pass<'a> {
-    archive: &'a Archive,
-    bucket: &'a Bucket,
-    inbox: &'a Inbox,
-    shard_count: u32,
+#[derive(Debug, thiserror::Error)]
+pub(super) enum PassError {
+    #[error("a request to object storage failed: {0}")]
+    Bucket(#[from] object_store::Error),
+    #[error("the bucket has changed a new object: {0}")]
+    Damaged(#[from] DamagedObject),
+    #[error(
+        "node {node_id} cannot read a new object, so its archive.toml may name another bucket: {refusal}"
+    )]
+    Unconfirmed { node_id: NodeId, refusal: Refusal },
+    #[error("no majority of the nodes is reachable to confirm the bucket")]
+    NoMajority,
+    #[error("archive.toml has changed, or is invalid")]
+    SettingsChanged,
+    #[error(transparent)]
+    Node(#[from] Refusal),
 }
 
-pub(crate) async fn run_passes(archive: Arc<Archive>, inbox: Arc<Inbox>, shard_count: u32) {
+pub(super) struct Pass<'a> {
+    pub archive: &'a Archive,
+    pub bucket: &'a Bucket,
+    pub inbox: &'a Inbox,
+    pub shard_count: u32,
+    pub inventory: &'a Mutex<InventoryState>,
+    verifier: Verifier<'a>,
+}
+
+pub(crate) async fn run_passes(
+    archive: Arc<Archive>,
+    inbox: Arc<Inbox>,
+    forwarder: RequestForwarder,
+    node_id: NodeId,
+    shard_count: u32,
+) {
     let (mut end_time, mut is_complete) = (Instant::now(), false);
+    let (inventory, mut previous_bucket) = (Mutex::default(), archive.get_bucket().ok());
+    let mut has_new_settings = false;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let Ok(bucket) = archive.get_bucket() else {
             continue;
         };
-        let interval = bucket.settings.get_pass_interval();
-        if end_time.elapsed() < interval && (is_complete || end_time.elapsed() < MAX_RETRY_DELAY) {
-            continue;
+        if (previous_bucket.replace(bucket.clone())).is_some_and(|old| !Arc::ptr_eq(&old, &bucket))
+        {
+            (has_new_settings, is_complete) = (true, false);
         }
         let pass = Pass {
             archive: &archive,
             bucket: &bucket,
             inbox: &inbox,
             shard_count,
+            inventory: &inventory,
+            verifier: Verifier::new(&bucket, &inbox, &forwarder, node_id),
         };
-        let result = pass.run().await;
-        if let Err(error) = &result {
-            tracing::warn!(%error, "a request to object storage failed; the pass will be repeated");
-            archive.counters.archive_errors.increment();
+        let is_due = end_time.elapsed() >= bucket.settings.get_pass_interval()
+            || (!is_complete && end_time.elapsed() >= MAX_RETRY_DELAY);
+        let needs_inventory = has_new_settings
+            || (!archive.failed_reads.lock().is_empty() && inventory.lock().is_outdated());
+        let result = if is_due {
+            let result = pass.run().await;
+            (end_time, is_complete) = (Instant::now(), true);
+            result
+        } else if needs_inventory {
+            (pass.take_inventory().await).map(|inventory| inventory.is_complete)
+        } else {
+            continue;
+        };
+        has_new_settings = false;
+        is_complete &= matches!(result, Ok(true));
+        if let Err(error) = result {
+            tracing::warn!(%error, "a pass over object storage has stopped, and will be repeated");
+            if !matches!(error, PassError::SettingsChanged) {
+                archive.counters.archive_errors.increment();
+            }
         }
-        (end_time, is_complete) = (Instant::now(), matches!(result, Ok(true)));
     }
 }
 
@@ -76,36 +122,81 @@ fn get_unix_ms() -> u64 {
 }
 
 impl Pass<'_> {
-    /// Fails only for the bucket. A shard or a thread that cannot be read waits for the next pass.
-    /// Returns `false` if missing objects have prevented archiving.
-    async fn run(&self) -> object_store::Result<bool> {
+    /// A thread that cannot be read waits for the next pass. Returns `false` if objects are or may be missing.
+    async fn run(&self) -> Result<bool, PassError> {
+        let result = self.archive_idle_threads().await;
+        // A full bucket refuses new objects until old ones are deleted.
+        let is_complete = self.collect_garbage().await;
+        Ok(result? & is_complete?)
+    }
+
+    async fn archive_idle_threads(&self) -> Result<bool, PassError> {
         let idle_ms = (self.bucket.settings.idle_seconds.get()).saturating_mul(1000);
         let max_activity_ms = get_unix_ms().saturating_sub(idle_ms);
         let mut after = None;
         loop {
-            let threads = self.list_idle_threads(max_activity_ms, after.clone()).await;
-            if after.is_none() && !threads.is_empty() && self.has_missing_objects().await? {
-                tracing::error!("this node archives no thread while the bucket lacks objects");
-                return self.collect_garbage().await.map(|()| false);
+            let threads = self.list_idle_threads(max_activity_ms, after).await;
+            after = threads.keys().nth(MAX_LISTED_THREAD_COUNT - 1).cloned();
+            let gaps = (threads.into_iter())
+                .flat_map(|((_, name), gaps)| gaps.into_iter().map(move |gap| (name.clone(), gap)));
+            let queue = GapQueue::new(gaps.collect());
+            while !queue.lock().is_empty() {
+                self.wait_for_capacity().await;
+                let inventory = self.take_inventory().await?;
+                if !inventory.is_complete {
+                    tracing::error!("this node archives no thread while the bucket lacks objects");
+                    return Ok(false);
+                }
+                let terms = inventory.list_terms();
+                // No worker is cancelled, because it may be committing a pointer.
+                let workers = (0..CONCURRENT_THREAD_COUNT).map(|_| async {
+                    (self.run_round(&queue, &terms).await).inspect_err(|_| queue.lock().clear())
+                });
+                join_all(workers)
+                    .await
+                    .into_iter()
+                    .collect::<Result<(), _>>()?;
             }
-            let last_key = threads.keys().nth(MAX_LISTED_THREAD_COUNT - 1).cloned();
-            let archive_thread = |((_, name), gaps)| self.archive_thread(name, gaps);
-            (stream::iter(threads).map(Ok))
-                .try_for_each_concurrent(CONCURRENT_THREAD_COUNT, archive_thread)
-                .await?;
-            after = last_key;
             if after.is_none() {
-                return self.collect_garbage().await.map(|()| true);
+                return Ok(true);
+            }
+        }
+    }
+
+    /// Archives gaps of `queue` until the inventory is outdated. `terms` has the shards that it covers.
+    async fn run_round(
+        &self,
+        queue: &GapQueue,
+        terms: &BTreeMap<ShardId, u64>,
+    ) -> Result<(), PassError> {
+        loop {
+            self.wait_for_capacity().await;
+            let is_outdated = self.inventory.lock().is_outdated();
+            let Some((thread, gap)) = queue.lock().pop_front_if(|_| !is_outdated) else {
+                return Ok(());
+            };
+            let shard = get_thread_shard(&thread, self.shard_count);
+            if let Some(&term) = terms.get(&shard)
+                && self.get_term(shard).await == Some(term)
+                && let Some(end_offset) = self.archive_range(&thread, gap.clone(), term).await?
+                && end_offset < gap.end
+            {
+                queue.lock().push_front((thread, end_offset..gap.end));
             }
         }
     }
 
     /// Returns `None` unless this node leads `shard`, and the cluster version allows archived chunks.
-    async fn get_term(&self, shard: ShardId) -> Option<u64> {
+    pub async fn get_term(&self, shard: ShardId) -> Option<u64> {
         let term = self.inbox.call_node(move |node| {
             (node.get_leader_term(shard)).filter(|_| node.get_version() >= Version::V4)
         });
         term.await.ok()?
+    }
+
+    /// Call it before each step that deletes a copy.
+    pub fn check_settings(&self) -> Result<(), PassError> {
+        (self.archive.is_current(self.bucket).then_some(())).ok_or(PassError::SettingsChanged)
     }
 
     /// Lists the threads that have been idle longest, with their gaps. Threads of similar age share their files,
@@ -141,32 +232,15 @@ impl Pass<'_> {
         threads
     }
 
-    async fn archive_thread(
-        &self,
-        thread: ThreadName,
-        gaps: Vec<Range<u64>>,
-    ) -> object_store::Result<()> {
-        for mut gap in gaps {
-            while !gap.is_empty()
-                && let Some(end_offset) = self.archive_range(&thread, gap.clone()).await?
-            {
-                gap.start = end_offset;
-            }
-        }
-        Ok(())
-    }
-
     /// Archives the start of `gap`, and returns the end offset of that range.
     async fn archive_range(
         &self,
         thread: &ThreadName,
         gap: Range<u64>,
-    ) -> object_store::Result<Option<u64>> {
-        self.wait_for_capacity().await;
+        term: u64,
+    ) -> Result<Option<u64>, PassError> {
+        self.check_settings()?;
         let (shard, name) = (get_thread_shard(thread, self.shard_count), thread.clone());
-        let Some(term) = self.get_term(shard).await else {
-            return Ok(None);
-        };
         let min_bytes = self.bucket.settings.min_object_bytes as usize;
         let read = self.inbox.read_shard(shard, move |reader| {
             let candidate = Candidate::read(reader, shard, &name, gap, min_bytes)?;
@@ -178,14 +252,20 @@ impl Pass<'_> {
         let Ok(Some((object, bytes))) = read else {
             return Ok(None);
         };
-        let (byte_count, end_offset) = (bytes.len(), object.pointer.range.end_offset);
-        (self.bucket.put_object(shard, object.pointer.name, bytes)).await?;
+        let (name, end_offset) = (object.pointer.name, object.pointer.range.end_offset);
+        self.bucket.put_object(shard, name, bytes.clone()).await?;
+        let result = self.verifier.verify_object(shard, &object.pointer, &bytes);
+        if let Err(error) = result.await.and_then(|()| self.check_settings()) {
+            // No pointer was proposed. After a failure here, the object is collected as garbage.
+            self.bucket.delete_objects(shard, &[name]).await.ok();
+            return Err(error);
+        }
         if self.commit_object(thread.clone(), object).await.is_none() {
             return Ok(None);
         }
         let counters = &self.archive.counters;
         counters.archive_stored_objects.increment();
-        counters.archive_stored_bytes.add(byte_count);
+        counters.archive_stored_bytes.add(bytes.len());
         Ok(Some(end_offset))
     }
 
@@ -213,87 +293,10 @@ impl Pass<'_> {
         start.await.flatten().ok()?;
         receiver.await.ok()
     }
-
-    /// Compares the bucket with `shard`, and returns the term too. Returns `None` unless this node leads it throughout.
-    async fn read_plan(&self, shard: ShardId) -> object_store::Result<Option<(u64, GarbagePlan)>> {
-        let Some(term) = self.get_term(shard).await else {
-            return Ok(None);
-        };
-        let names = self.bucket.list_objects(shard).await?;
-        let delay_ms = (self.bucket.settings.deletion_delay_seconds.get()).saturating_mul(1000);
-        let plan = self.inbox.read_shard(shard, move |reader| {
-            GarbagePlan::read(reader, shard, term, names, get_unix_ms(), delay_ms)
-        });
-        let plan = plan.await.ok();
-        let is_leader = self.get_term(shard).await == Some(term);
-        Ok(plan.filter(|_| is_leader).map(|plan| (term, plan)))
-    }
-
-    async fn has_missing_objects(&self) -> object_store::Result<bool> {
-        for shard in 0..self.shard_count {
-            let plan = self.read_plan(shard).await?;
-            if plan.is_some_and(|(_, plan)| !plan.missing_objects.is_empty()) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    async fn collect_garbage(&self) -> object_store::Result<()> {
-        let (mut inventory, mut deletions) = (ArchiveInventory::default(), Vec::new());
-        for shard in 0..self.shard_count {
-            let Some((term, plan)) = self.read_plan(shard).await? else {
-                continue;
-            };
-            inventory.object_count += plan.pointer_count as u64;
-            inventory.byte_count += plan.referenced_bytes;
-            let count = plan.missing_objects.len();
-            inventory.missing_count += count as u64;
-            for (name, thread) in plan.missing_objects.iter().take(MAX_LOGGED_MISSING_COUNT) {
-                let object = self.bucket.build_path(shard, *name);
-                let thread = thread.as_ref().map(ThreadName::as_str);
-                tracing::error!(shard, count, %object, thread, "the bucket lacks objects");
-            }
-            if self.write_marks(shard, plan.mark_changes).await.is_ok()
-                && !plan.expired_names.is_empty()
-            {
-                deletions.push((shard, term, plan.expired_names));
-            }
-        }
-        *self.archive.counters.archive_inventory.lock() = inventory;
-        if !deletions.is_empty() {
-            tokio::time::sleep(HEALTH_DELAY).await;
-        }
-        for (shard, term, names) in deletions {
-            let is_healthy = self.inbox.call_node(move |node| {
-                node.get_leader_term(shard) == Some(term)
-                    && node.get_status().shards[shard as usize].is_healthy
-            });
-            if is_healthy.await == Ok(true) {
-                self.bucket.delete_objects(shard, &names).await?;
-                (self.archive.counters.archive_deleted_objects).add(names.len());
-            }
-        }
-        Ok(())
-    }
-
-    async fn write_marks(
-        &self,
-        shard: ShardId,
-        batch: cdg_host::store::WriteBatch,
-    ) -> Result<(), Refusal> {
-        if !batch.operations.is_empty() {
-            (self
-                .inbox
-                .execute_request(ShardRequest::Write { shard, batch }))
-            .await?;
-        }
-        Ok(())
-    }
 }
 
 /// Gives `candidate` a new name and key, and returns its stored bytes.
-fn create_object(candidate: Candidate, term: u64) -> (StoredObject, Vec<u8>) {
+fn create_object(candidate: Candidate, term: u64) -> (StoredObject, Bytes) {
     let pointer = ObjectPointer {
         name: ObjectName {
             term,
@@ -307,7 +310,7 @@ fn create_object(candidate: Candidate, term: u64) -> (StoredObject, Vec<u8>) {
     let object = StoredObject {
         pointer,
         source: candidate.source,
-        actor_orders: candidate.actor_orders,
+        entry_records: candidate.entry_records,
     };
-    (object, bytes)
+    (object, bytes.into())
 }

@@ -1,6 +1,7 @@
 //! A node's connection to its bucket, and its reads.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
-use super::bucket::Bucket;
+use super::bucket::{Bucket, RetryLimits};
 use super::format::{SEGMENT_BYTES, decrypt_segment, get_segment_count, get_segment_range};
 use super::segment_cache::{SegmentCache, SegmentRead};
 use super::settings::{ArchiveSettings, SETTINGS_FILE};
@@ -57,15 +58,22 @@ pub(crate) struct ObjectRequest {
     pub range: Range<usize>,
 }
 
+/// For each object whose read has failed: its pointer, and the index of that segment.
+pub(super) type FailedReads = BTreeMap<(ShardId, ObjectName), (ObjectPointer, usize)>;
+
 pub(crate) struct Archive {
     settings_directory: PathBuf,
     cluster_id: ClusterId,
     restore_id: RestoreId,
     /// `None` while there is no [`SETTINGS_FILE`].
     bucket: Mutex<Option<Arc<Bucket>>>,
+    /// Keeps an earlier read of that file from replacing a later one.
+    load_lock: Mutex<()>,
     cache: Mutex<SegmentCache>,
     /// When a request last had no answer.
     outage_time: Arc<Mutex<Option<Instant>>>,
+    /// The next inventory takes and examines them.
+    pub(super) failed_reads: Arc<Mutex<FailedReads>>,
     pub(super) last_backup_time: Mutex<Option<Instant>>,
     pub(super) counters: Arc<Counters>,
     runtime: Handle,
@@ -82,8 +90,10 @@ impl Archive {
             cluster_id: config.get_cluster_id(),
             restore_id: config.restore_id,
             bucket: Mutex::default(),
+            load_lock: Mutex::default(),
             cache: Mutex::default(),
             outage_time: Arc::default(),
+            failed_reads: Arc::default(),
             last_backup_time: Mutex::default(),
             counters,
             runtime,
@@ -92,6 +102,7 @@ impl Archive {
     }
 
     fn load_settings(&self) -> Result<(), ServerError> {
+        let _guard = self.load_lock.lock();
         let settings = ArchiveSettings::load_optional(&self.settings_directory)?;
         if settings.as_ref()
             != self
@@ -102,7 +113,8 @@ impl Archive {
         {
             let endpoint = settings.as_ref().map(|settings| &settings.endpoint);
             tracing::info!(endpoint, "loaded the settings of object storage");
-            let bucket = settings.map(|new| Bucket::new(new, self.cluster_id, self.restore_id));
+            let bucket = settings
+                .map(|new| Bucket::new(new, self.cluster_id, self.restore_id, RetryLimits::SHORT));
             *self.bucket.lock() = bucket.transpose()?.map(Arc::new);
         }
         Ok(())
@@ -126,6 +138,12 @@ impl Archive {
 
     pub(super) fn get_bucket(&self) -> Result<Arc<Bucket>, String> {
         (self.bucket.lock().clone()).ok_or_else(|| format!("this node has no {SETTINGS_FILE}"))
+    }
+
+    /// Returns whether the [`SETTINGS_FILE`] has the settings of `bucket` at this moment.
+    pub(super) fn is_current(&self, bucket: &Bucket) -> bool {
+        self.load_settings().is_ok()
+            && (self.get_bucket()).is_ok_and(|current| std::ptr::eq(&*current, bucket))
     }
 
     /// Pauses archiving, which would make the backup repeat its copy of a shard.
@@ -195,13 +213,20 @@ impl Archive {
         self.cache.lock().find_or_start(key, byte_count, || {
             let request = self.request_range(shard, pointer.name, range);
             let (pointer, counters) = (pointer.clone(), self.counters.clone());
+            let failed_reads = self.failed_reads.clone();
             let read = async move {
-                let plaintext = decrypt_segment(&pointer, index, request.await?.into());
-                plaintext.map(Bytes::from).map_err(|error| {
-                    tracing::error!(%error, shard, "an object is damaged");
-                    counters.archive_errors.increment();
-                    error.to_string()
-                })
+                let result = request.await.and_then(|segment| {
+                    let plaintext = decrypt_segment(&pointer, index, segment.into());
+                    plaintext.map(Bytes::from).map_err(|error| {
+                        tracing::error!(%error, shard, "an object is damaged");
+                        counters.archive_errors.increment();
+                        error.to_string()
+                    })
+                });
+                if result.as_ref().is_err_and(|error| error != NO_ANSWER) {
+                    (failed_reads.lock()).insert((shard, pointer.name), (pointer, index));
+                }
+                result
             };
             let read = read.boxed().shared();
             self.runtime.spawn(read.clone());

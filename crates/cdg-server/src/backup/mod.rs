@@ -88,9 +88,18 @@ impl Backup {
         pages.map(|page| page.object_count).sum()
     }
 
-    /// Stores the objects under the names that [`reset_pointer_terms`] gives their pointers.
-    pub(crate) fn upload_objects(&self, bucket: &Bucket) -> Result<(), ServerError> {
-        ObjectFiles::new(&self.repository).upload_objects(&self.manifest.shards, bucket)
+    /// Stores the objects under the names that [`reset_pointer_terms`] gives their pointers. Returns the errors of those
+    /// that neither the directory nor `previous_bucket` has intact.
+    pub(crate) fn upload_objects(
+        &self,
+        bucket: &Bucket,
+        previous_bucket: Option<&Bucket>,
+    ) -> Result<Vec<ServerError>, ServerError> {
+        ObjectFiles::new(&self.repository).upload_objects(
+            &self.manifest.shards,
+            bucket,
+            previous_bucket,
+        )
     }
 
     /// Reads and verifies one page at a time.

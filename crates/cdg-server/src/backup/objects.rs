@@ -6,20 +6,19 @@ use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use cdg_host::archive::{ObjectId, ObjectPointer, is_pointer_key};
+use cdg_host::archive::{ObjectId, ObjectName, ObjectPointer, is_pointer_key};
 use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_node::ShardId;
 use futures_util::{TryStreamExt, stream};
 
 use super::page::list_entries;
 use super::repository::{PageReference, Repository, delete_files};
+use super::verification::get_read_cycle_length;
 use crate::ServerError;
 use crate::admin::AdminClient;
 use crate::archive::{Bucket, MAX_RANGE_BYTES, ObjectRequest, get_stored_bytes, verify_object};
 use crate::files::{create_private_directory, sync_directory, write_private_file};
 
-/// Each run reads one in this many of the objects that the directory already has.
-const VERIFICATION_CYCLE_RUN_COUNT: u64 = 30;
 /// The objects that share one pipelined batch of requests have about this size.
 const BATCH_BYTES: usize = 16 << 20;
 const CONCURRENT_UPLOAD_COUNT: usize = 8;
@@ -114,17 +113,19 @@ impl<'a> ObjectFiles<'a> {
         verifies_all: bool,
     ) -> Result<ObjectCopy, ServerError> {
         let (mut copy, mut batch, mut batch_bytes) = (ObjectCopy::default(), Vec::new(), 0);
+        let sizes = (self.list_pointers(shards, |_| true))
+            .map(|result| result.map(|(_, pointer)| get_stored_bytes(&pointer) as u64));
+        let cycle_length = get_read_cycle_length(sizes.sum::<Result<_, _>>()?);
         for result in self.list_pointers(shards, |_| true) {
             let (shard, pointer) = result?;
             copy.object_count += 1;
             let (id, byte_count) = (pointer.name.id, get_stored_bytes(&pointer));
             let number = u64::from(u32::from_le_bytes(id.as_chunks().0[1])) + generation;
-            let is_intact =
-                match verifies_all || number.is_multiple_of(VERIFICATION_CYCLE_RUN_COUNT) {
-                    true => self.read_object(&pointer).is_ok(),
-                    false => fs::metadata(self.get_path(id))
-                        .is_ok_and(|file| file.len() == byte_count as u64),
-                };
+            let is_intact = match verifies_all || number.is_multiple_of(cycle_length) {
+                true => self.read_object(&pointer).is_ok(),
+                false => fs::metadata(self.get_path(id))
+                    .is_ok_and(|file| file.len() == byte_count as u64),
+            };
             if !is_intact {
                 batch.push((shard, pointer));
                 batch_bytes += byte_count;
@@ -221,22 +222,46 @@ impl<'a> ObjectFiles<'a> {
         Ok(failures)
     }
 
-    /// Verifies the objects of `shards`, and stores them in the `bucket` of a restored cluster with the term 0.
+    /// Verifies the objects of `shards`, and stores them in the `bucket` of a restored cluster with the term 0. It
+    /// takes those that the directory lacks from `previous_bucket`, and returns the errors of those that both lack.
     pub fn upload_objects(
         &self,
         shards: &[Vec<PageReference>],
         bucket: &Bucket,
-    ) -> Result<(), ServerError> {
-        let upload_object = async |(shard, mut pointer): LocatedPointer| {
-            pointer.name.term = 0;
-            let object = self.read_object(&pointer)?;
-            Ok(bucket.put_object(shard, pointer.name, object).await?)
+        previous_bucket: Option<&Bucket>,
+    ) -> Result<Vec<ServerError>, ServerError> {
+        let upload_object = async |(shard, pointer): LocatedPointer| {
+            let object = match (self.read_object(&pointer), previous_bucket) {
+                (Ok(object), _) => object,
+                (Err(error), _) if is_permission_error(&error) => return Err(error),
+                (Err(error), None) => return Ok(Some(error)),
+                (Err(error), Some(previous)) => match previous.read_object(shard, &pointer).await {
+                    Ok(object) if verify_object(&pointer, &object).is_ok() => object,
+                    _ => return Ok(Some(error)),
+                },
+            };
+            let name = ObjectName {
+                term: 0,
+                ..pointer.name
+            };
+            bucket.put_object(shard, name, object.into()).await?;
+            Ok(None)
         };
         let uploads = stream::iter(self.list_pointers(shards, |_| true))
-            .try_for_each_concurrent(CONCURRENT_UPLOAD_COUNT, upload_object);
+            .map_ok(upload_object)
+            .try_buffer_unordered(CONCURRENT_UPLOAD_COUNT)
+            .try_filter_map(async |error| Ok(error))
+            .try_collect();
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build();
         runtime.map_err(ServerError::Thread)?.block_on(uploads)
     }
+}
+
+/// Such a file may be intact.
+fn is_permission_error(error: &(dyn std::error::Error + 'static)) -> bool {
+    std::iter::successors(Some(error), |error| error.source())
+        .filter_map(|cause| cause.downcast_ref::<std::io::Error>())
+        .any(|cause| cause.kind() == std::io::ErrorKind::PermissionDenied)
 }

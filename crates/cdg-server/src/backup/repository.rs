@@ -385,14 +385,32 @@ impl Repository {
         digest: PageDigest,
         unused_digests: &HashSet<[u8; 32]>,
     ) -> Result<(), ServerError> {
+        if (self.read_base(digest)?).is_some_and(|base| unused_digests.contains(&base.0)) {
+            write_private_file(
+                &self.get_page_path(digest),
+                self.read_page(digest)?.encode(),
+            )?;
+        }
+        Ok(())
+    }
+
+    fn read_base(&self, digest: PageDigest) -> Result<Option<PageDigest>, ServerError> {
         let (path, mut header) = (self.get_page_path(digest), Vec::new());
         File::open(&path)
             .and_then(|file| file.take(HEADER_BYTES as u64).read_to_end(&mut header))
             .map_err(ServerError::wrap_file("read", &path))?;
-        if decode_base(&header).is_some_and(|base| unused_digests.contains(&base.0)) {
-            write_private_file(&path, self.read_page(digest)?.encode())?;
+        Ok(decode_base(&header))
+    }
+
+    /// Returns whether the files of a page and of all its bases exist. It reads only their headers.
+    pub fn has_page_files(&self, mut digest: PageDigest) -> bool {
+        for _ in 0..MAX_CHAIN_LENGTH {
+            match self.read_base(digest) {
+                Ok(Some(base)) => digest = base,
+                result => return result.is_ok(),
+            }
         }
-        Ok(())
+        false
     }
 
     pub fn get_page_directory(&self) -> &Path {

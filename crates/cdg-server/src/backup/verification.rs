@@ -1,4 +1,4 @@
-//! Selects the unchanged pages that a run verifies, so that consecutive runs cover all.
+//! Selects the unchanged pages and objects that a run verifies, so that consecutive runs cover all.
 
 use super::repository::{PageReference, Repository};
 
@@ -6,6 +6,11 @@ use super::repository::{PageReference, Repository};
 const CYCLE_RUN_COUNT: u64 = 30;
 /// A small directory is read in a shorter cycle, with about this much in each run.
 const MIN_READ_BYTES: u64 = 128 << 20;
+
+/// Returns the number of runs that together read files of `byte_count` bytes.
+pub(super) fn get_read_cycle_length(byte_count: u64) -> u64 {
+    (byte_count / MIN_READ_BYTES).clamp(1, CYCLE_RUN_COUNT)
+}
 
 pub(super) struct Verification {
     generation: u64,
@@ -30,7 +35,7 @@ impl Verification {
         }
         Self {
             generation,
-            read_cycle_length: (byte_count / MIN_READ_BYTES).clamp(1, CYCLE_RUN_COUNT),
+            read_cycle_length: get_read_cycle_length(byte_count),
             comparison_cycle_length: if is_complete { 1 } else { CYCLE_RUN_COUNT },
         }
     }
@@ -43,7 +48,7 @@ impl Verification {
         !is_due(self.comparison_cycle_length)
             && match is_due(self.read_cycle_length) {
                 true => repository.read_page(page.digest).is_ok(),
-                false => repository.get_file_bytes(page.digest).is_some(),
+                false => repository.has_page_files(page.digest),
             }
     }
 }

@@ -152,6 +152,12 @@ fn create_cluster(
              if it was not, run `cdg token enable {id}`"
         );
     }
+    for error in directory.object_errors {
+        eprintln!(
+            "warning: an archived object is not restored, so its thread is unavailable until a replica that has it syncs: {:#}",
+            anyhow::Error::from(error)
+        );
+    }
     Ok(())
 }
 

@@ -47,6 +47,9 @@ enum Command {
         /// Confirm the deletion
         #[arg(long)]
         yes: bool,
+        /// Also delete a thread whose archived objects are lost, although a replica may have its only copy
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -59,9 +62,12 @@ fn list_titles(answer: Answer) -> impl Iterator<Item = (String, String)> {
 
 pub fn run_threads_command(arguments: Arguments) -> Result<()> {
     let mut client = arguments.connection.create_request_client()?;
-    if let Some(Command::Delete { thread, yes }) = arguments.command {
+    if let Some(Command::Delete { thread, yes, force }) = arguments.command {
         ensure!(yes, "deleting {thread} cannot be undone; repeat with --yes");
-        client.delete_thread(&thread)?;
+        match force {
+            true => client.force_delete_thread(&thread)?,
+            false => client.delete_thread(&thread)?,
+        }
         println!("Deleted {thread}.");
         return Ok(());
     }
