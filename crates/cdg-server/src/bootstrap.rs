@@ -2,18 +2,23 @@
 //!
 //! Invariant: only [`bootstrap_cluster`], which an operator runs once, creates data. No setting does, so
 //! no restart can take lost disks for a new cluster. The other nodes copy that data as after a lost disk.
+//!
+//! Each bootstrap chooses a new cluster ID, so volumes, stores, backups and archived objects of an earlier
+//! one belong to another cluster. The secret is read-only, so that ID is in the configuration on each volume.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::{TcpStream, ToSocketAddrs};
+use std::path::Path;
 use std::time::Duration;
 
 use cdg_node::NodeBuilder;
 
-use crate::config::{Config, Member};
+use crate::admin::AdminClient;
+use crate::config::{Config, Member, read_toml_file, write_toml_file};
 use crate::files::create_private_directory;
 use crate::server::open_disk;
-use crate::{RestoreId, ServerError};
+use crate::{ClusterId, RestoreId, ServerError};
 
 /// With more members, some shard has no replica on the bootstrapped one.
 const MAX_INITIAL_MEMBER_COUNT: usize = 3;
@@ -34,9 +39,9 @@ fn has_data(config: &Config) -> Result<bool, ServerError> {
     }
 }
 
-/// A node listens only after [`can_start_node`] has returned `true`.
-fn find_running_peer(config: &Config) -> Option<&Member> {
-    config.nodes.iter().find(|member| {
+/// A node listens only after [`prepare_start`] has returned its configuration.
+fn list_running_peers(config: &Config) -> impl Iterator<Item = &Member> {
+    config.nodes.iter().filter(|member| {
         let address = member.address.to_string();
         let mut addresses = (config.address_map.get(&address).unwrap_or(&address))
             .to_socket_addrs()
@@ -48,13 +53,55 @@ fn find_running_peer(config: &Config) -> Option<&Member> {
     })
 }
 
-/// Returns whether the node may start: it has data, or a peer runs from which it can copy them.
-pub fn can_start_node(config: &Config) -> Result<bool, ServerError> {
-    Ok(has_data(config)? || find_running_peer(config).is_some())
+/// Returns the cluster ID of the peers that answer, unless there are none or they differ.
+fn query_cluster_id(config: &Config) -> Result<Option<ClusterId>, ServerError> {
+    let mut ids = Vec::new();
+    for peer in list_running_peers(config) {
+        let mut client_config = config.create_client_config()?;
+        client_config.servers = vec![peer.address.to_string()];
+        match AdminClient::new(client_config, CONNECT_TIMEOUT)?.get_status() {
+            Ok(status) => ids.push(ClusterId(status.cluster_id)),
+            Err(error) => tracing::warn!(peer = peer.id, %error, "cannot read the cluster ID"),
+        }
+    }
+    ids.retain(|id| id.shares_directory(config.get_cluster_id()));
+    ids.dedup();
+    if let [first, second, ..] = ids[..] {
+        tracing::warn!(%first, %second, "the running peers belong to the clusters of different bootstraps; stop the nodes of one");
+        return Ok(None);
+    }
+    Ok(ids.pop())
 }
 
-/// Writes the data of a new cluster for the node of `config`, all at once or not at all.
-pub fn bootstrap_cluster(config: &Config) -> Result<(), ServerError> {
+/// Sets `cluster_id` in the configuration at `path` of a node without data, and returns that configuration.
+fn write_cluster_id(path: &Path, cluster_id: ClusterId) -> Result<Config, ServerError> {
+    let mut table: toml::Table = read_toml_file(path)?;
+    table.insert("cluster_id".to_owned(), cluster_id.to_string().into());
+    write_toml_file(path, &table)?;
+    Config::load(path)
+}
+
+/// Returns the configuration at `path` if the node may start: it has data, or a peer runs from which it
+/// can copy them. It then has the cluster ID of that peer.
+pub fn prepare_start(path: &Path) -> Result<Option<Config>, ServerError> {
+    let config = Config::load(path)?;
+    let peer_id = match has_data(&config)? {
+        true => None,
+        false => query_cluster_id(&config)?,
+    };
+    let _lock = lock_volume(&config)?;
+    match peer_id {
+        // A bootstrap may have changed the configuration before the lock was acquired.
+        _ if has_data(&config)? => Config::load(path).map(Some),
+        Some(id) => write_cluster_id(path, id).map(Some),
+        None => Ok(None),
+    }
+}
+
+/// Writes the data of a new cluster for the node with the configuration at `config_path`, all at once or
+/// not at all. Returns the ID of that cluster.
+pub fn bootstrap_cluster(config_path: &Path) -> Result<ClusterId, ServerError> {
+    let config = &Config::load(config_path)?;
     let _lock = lock_volume(config)?;
     let refuse = |reason: &str| {
         Err(ServerError::InvalidConfig(format!(
@@ -64,7 +111,7 @@ pub fn bootstrap_cluster(config: &Config) -> Result<(), ServerError> {
     if has_data(config)? {
         return refuse("this node has data");
     }
-    if let Some(peer) = find_running_peer(config) {
+    if let Some(peer) = list_running_peers(config).next() {
         return refuse(&format!("node {} is running at {}", peer.id, peer.address));
     }
     let has_initial_ids = (1..).zip(&config.nodes).all(|(id, member)| member.id == id);
@@ -86,9 +133,10 @@ pub fn bootstrap_cluster(config: &Config) -> Result<(), ServerError> {
         &config.data_directory,
         config.data_directory.with_file_name("."),
     );
+    let cluster_id = config.get_cluster_id().generate_bootstrap_id();
     let staged = Config {
         data_directory: path.with_extension("new"),
-        ..config.clone()
+        ..write_cluster_id(config_path, cluster_id)?
     };
     fs::remove_dir_all(&staged.data_directory).ok();
     create_private_directory(&staged.data_directory)?;
@@ -100,5 +148,6 @@ pub fn bootstrap_cluster(config: &Config) -> Result<(), ServerError> {
     .finish()?;
     // This fails if the node has started meanwhile, because its directory is then not empty.
     (fs::rename(&staged.data_directory, path).and_then(|()| File::open(parent)?.sync_all()))
-        .map_err(ServerError::wrap_file("create", path))
+        .map_err(ServerError::wrap_file("create", path))?;
+    Ok(cluster_id)
 }

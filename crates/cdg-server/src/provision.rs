@@ -177,7 +177,7 @@ impl ClusterDirectory {
         let previous_id = previous_directory.as_ref().map(Self::get_cluster_id);
         let backup_id = backup.as_ref().and_then(Backup::get_cluster_id);
         if let Some((previous_id, backup_id)) = previous_id.zip(backup_id)
-            && previous_id != backup_id
+            && !previous_id.shares_directory(backup_id)
         {
             return Err(ServerError::InvalidConfig(format!(
                 "the backup is of cluster {backup_id}, but the previous directory belongs to cluster {previous_id}"
@@ -392,7 +392,7 @@ impl ClusterDirectory {
     /// Fails unless `status` is from the cluster, and the restore of it, that this directory created.
     pub fn check_cluster(&self, status: &ClusterStatus) -> Result<(), ServerError> {
         let (expected, actual) = (self.get_cluster_id(), ClusterId(status.cluster_id));
-        let problem = if expected != actual {
+        let problem = if !expected.shares_directory(actual) {
             format!("belongs to cluster {expected}, but the server is in cluster {actual}")
         } else if self.record.restore_id.0 != status.restore_id.to_le_bytes() {
             "is not the directory of the server's restore; use the --output-dir of that restore"
@@ -432,6 +432,10 @@ impl ClusterDirectory {
     /// Replaces the cached members by those of `status`, which a quorum has confirmed.
     pub fn update_members(&mut self, status: &ClusterStatus) -> Result<(), ServerError> {
         self.record.nodes = list_peers(status)?;
+        // A bootstrap has chosen the ID, which the directories of added nodes need.
+        if self.get_cluster_id().0 != status.cluster_id {
+            self.record.cluster_id = Some(ClusterId(status.cluster_id));
+        }
         self.record.last_node_id = self.record.last_node_id.max(status.last_node_id);
         self.save_record()
     }
@@ -475,7 +479,9 @@ impl ClusterDirectory {
         let path = self.get_config_path(id);
         if path.exists() {
             let config = Config::load(&path)?;
-            if (config.get_cluster_id(), config.node_id) != (self.get_cluster_id(), id) {
+            if !(config.get_cluster_id()).shares_directory(self.get_cluster_id())
+                || config.node_id != id
+            {
                 return Err(ServerError::InvalidConfig(format!(
                     "{} belongs to node {} of cluster {}, and not to node {id} of cluster {}",
                     directory.display(),

@@ -1,13 +1,13 @@
 //! `cdg serve`: process-wide settings around one node.
 
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use cdg_server::bootstrap::{bootstrap_cluster, can_start_node};
+use cdg_server::bootstrap::{bootstrap_cluster, prepare_start};
 use cdg_server::config::{Config, LogConfig, LogFormat};
 use cdg_server::provision::ClusterDirectory;
 use cdg_server::site::{SiteConfig, run_site_node};
@@ -66,20 +66,16 @@ impl Arguments {
 }
 
 pub fn run_bootstrap(arguments: BootstrapArguments) -> Result<()> {
-    let config = Config::load(&arguments.node_dir.join("cdg.toml"))?;
-    bootstrap_cluster(&config)?;
-    println!(
-        "Created cluster {}. Its waiting nodes start now.",
-        config.get_cluster_id()
-    );
+    let cluster_id = bootstrap_cluster(&arguments.node_dir.join("cdg.toml"))?;
+    println!("Created cluster {cluster_id}. Its waiting nodes start now.");
     Ok(())
 }
 
-/// Returns `false` if a signal has ended the wait.
-fn wait_for_cluster(config: &Config, stop_signal: &mut StopSignal) -> Result<bool> {
+/// Returns the configuration with which the node starts, or `None` if a signal has ended the wait.
+fn wait_for_cluster(config_path: &Path, stop_signal: &mut StopSignal) -> Result<Option<Config>> {
     for attempt_count in 0_u64.. {
-        if can_start_node(config)? {
-            break;
+        if let Some(config) = prepare_start(config_path)? {
+            return Ok(Some(config));
         }
         if attempt_count.is_multiple_of(WAIT_LOG_ATTEMPT_COUNT) {
             tracing::warn!(
@@ -87,10 +83,10 @@ fn wait_for_cluster(config: &Config, stop_signal: &mut StopSignal) -> Result<boo
             );
         }
         if stop_signal.wait_for_signal(WAIT_INTERVAL) {
-            return Ok(false);
+            break;
         }
     }
-    Ok(true)
+    Ok(None)
 }
 
 pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
@@ -113,10 +109,14 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
     } else {
         let config = Config::load(&config_path)?;
         install_logger(&config.log)?;
-        if arguments.cluster_dir.is_some() && !wait_for_cluster(&config, &mut stop_signal)? {
+        let config = match arguments.cluster_dir {
+            Some(_) => wait_for_cluster(&config_path, &mut stop_signal)?,
+            None => Some(config),
+        };
+        let Some(config) = config else {
             flush_log();
             return Ok(ExitCode::SUCCESS);
-        }
+        };
         cdg_server::run_server(
             &config,
             create_worker_factory("serve-viewer")?,
