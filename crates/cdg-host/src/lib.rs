@@ -27,6 +27,7 @@ mod config;
 mod context;
 mod deletion;
 mod disk_headroom;
+pub mod displaced;
 mod distributor;
 mod duplicates;
 mod entry;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cdg_host::HostConfig;
 use cdg_storage::{DiskFile, StorageConfig};
 
-use crate::ObjectReader;
+use crate::{DisplacedShardStore, ObjectReader};
 
 const DEFAULT_LINK_WINDOW_BYTES: u64 = 64 << 20;
 
@@ -21,6 +21,8 @@ pub struct NodeConfig {
     pub restart_marker: Option<Arc<dyn DiskFile>>,
     /// Without it, archived chunks are unavailable.
     pub objects: Option<Arc<dyn ObjectReader>>,
+    /// Without it, the entries that a forced recovery replaces are lost.
+    pub displaced_shards: Option<Arc<dyn DisplacedShardStore>>,
 }
 
 impl NodeConfig {
@@ -32,6 +34,7 @@ impl NodeConfig {
             },
             storage: StorageConfig::default(),
             objects: None,
+            displaced_shards: None,
             restart_marker: None,
             max_link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             replication,
@@ -44,6 +47,7 @@ impl NodeConfig {
             host: HostConfig::new_tiny(replication.shard_count),
             storage: StorageConfig::new_tiny(),
             objects: None,
+            displaced_shards: None,
             restart_marker: None,
             max_link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             replication,

@@ -31,8 +31,8 @@ use crate::scans::{Scan, ScanQueue};
 use crate::shard_store::ShardStore;
 use crate::transfer::{Transfers, extract_erasures};
 use crate::{
-    Job, JobResult, LatencyHistogram, NodeConfig, NodeError, NodeOutput, ShardRequest,
-    ShardResponse, SnapshotReader,
+    DisplacedShard, DisplacedShardStore, Job, JobResult, LatencyHistogram, NodeConfig, NodeError,
+    NodeOutput, ShardRequest, ShardResponse, SnapshotReader,
 };
 
 /// The longest time that a driver should wait for input between two calls of [`Node::advance`].
@@ -56,6 +56,7 @@ pub(crate) struct Engine {
     /// Isolated by the next call of [`Self::advance`].
     pub pending_damage: Vec<Damage>,
     restart_marker: Option<RestartMarker>,
+    displaced_shards: Option<Arc<dyn DisplacedShardStore>>,
     transfers: Transfers,
     feed: FeedWriter,
     host_workers: HostWorkers,
@@ -145,6 +146,7 @@ impl Engine {
             commit_latency: LatencyHistogram::default(),
             pending_damage: Vec::new(),
             restart_marker,
+            displaced_shards: config.displaced_shards.clone(),
             transfers: Transfers::new(config.replication.shard_count),
             feed: FeedWriter::new(
                 config.replication.shard_count,
@@ -465,6 +467,18 @@ impl Engine {
                 self.store.apply_payload(shard, &payload, false)?;
                 self.store.erasure_version += 1;
             }
+            Output::SaveDisplacedShard { shard, payloads } => {
+                if let Some(store) = &self.displaced_shards {
+                    let displaced = DisplacedShard {
+                        id: shard,
+                        snapshot: self.store.storage.get_store().create_snapshot(shard),
+                        payloads,
+                    };
+                    (store.save_shard(displaced))
+                        .map_err(|source| NodeError::DisplacedShard { shard, source })?;
+                    self.report_storage_state();
+                }
+            }
             Output::ClearShard { shard } => {
                 self.routes
                     .mark_unreadable(&self.replication, shard, &mut self.host);
@@ -600,6 +614,9 @@ impl Engine {
         replication.set_spare_disk_space(storage.has_spare_space());
         replication.set_condition(Condition::LowDiskSpace, level >= SpaceLevel::Low);
         replication.set_condition(Condition::FullDisk, level == SpaceLevel::Full);
+        let has_displaced_shards =
+            (self.displaced_shards.as_ref()).is_some_and(|store| store.has_shards());
+        replication.set_condition(Condition::DisplacedShards, has_displaced_shards);
     }
 
     fn report_disk_usage(&mut self) {

@@ -16,6 +16,14 @@ pub enum NodeError {
     InvalidBatch { shard: ShardId, source: DecodeError },
     #[error("cannot write the restart marker: {0}")]
     RestartMarker(#[source] std::io::Error),
+    #[error(
+        "cannot save shard {shard}, whose entries a forced recovery has replaced: {source}; the node keeps \
+         them and stops. Free disk space for a copy of the shard, or empty the data directory to give them up"
+    )]
+    DisplacedShard {
+        shard: ShardId,
+        source: crate::SaveError,
+    },
     #[error("the data directory already holds a node")]
     AlreadyExists,
     #[error("another process with this node ID has the higher incarnation number {number}")]

@@ -13,6 +13,7 @@
 mod builder;
 mod config;
 mod deferred_sessions;
+mod displaced;
 mod engine;
 mod error;
 mod feed_writer;
@@ -36,6 +37,7 @@ pub use builder::{NodeBuilder, create_node};
 pub use cdg_replication::{ClusterStatus, Lane, MembershipChange, NodeId, NodeStatus, ShardId};
 pub use cdg_storage::StorageMetrics;
 pub use config::NodeConfig;
+pub use displaced::{DisplacedShard, DisplacedShardStore, SaveError, open_displaced_shard};
 pub use engine::MAX_ADVANCE_INTERVAL;
 pub use error::NodeError;
 pub use host_jobs::{BatchJob, BatchJobResult, HostBatch};

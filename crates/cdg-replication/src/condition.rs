@@ -30,6 +30,8 @@ pub enum Condition {
     BlockedClientPort,
     /// The recovery of a voter has waited for a report for several heartbeats.
     BlockedRecovery,
+    /// The node has copies of shards that a forced recovery has replaced, and has not uploaded their deltas.
+    DisplacedShards,
 }
 
 pub type Conditions = EnumSet<Condition>;
@@ -71,6 +73,7 @@ impl Condition {
             Self::DamagedData => "damaged_data",
             Self::BlockedClientPort => "blocked_client_port",
             Self::BlockedRecovery => "blocked_recovery",
+            Self::DisplacedShards => "displaced_shards",
         }
     }
 }

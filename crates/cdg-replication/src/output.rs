@@ -50,6 +50,12 @@ pub enum Output {
         replaced_keys: Option<KeyRange>,
         payload: Bytes,
     },
+    /// Before any later output, store a durable copy of the applied state of `shard` with the unapplied
+    /// `payloads`. A forced recovery is about to replace entries that may have been acknowledged.
+    SaveDisplacedShard {
+        shard: ShardId,
+        payloads: Vec<Bytes>,
+    },
     /// Erase all keys of `shard`.
     ClearShard {
         shard: ShardId,

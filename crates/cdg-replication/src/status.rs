@@ -116,6 +116,11 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
             is_healthy: group.get_health(context).is_healthy,
         })
         .collect();
+    // Release 0.4 cannot decode a status that names a later condition.
+    let hidden_conditions = match context.get_version() > Version::V4 {
+        true => Conditions::empty(),
+        false => Condition::DisplacedShards.into(),
+    };
     let nodes = context
         .membership
         .members
@@ -128,7 +133,7 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
             is_reachable: context.peers.is_reachable(id),
             version: (context.peers.get_versions(id)).map(|versions| versions.active),
             latest_version: (context.peers.get_versions(id)).map(|versions| versions.latest),
-            conditions: context.peers.get_conditions(id),
+            conditions: context.peers.get_conditions(id) - hidden_conditions,
             unreachable_peers: context.peers.list_unreachable_from(id, &context.membership),
             is_drained: !matches!(member.state, MemberState::Active | MemberState::Witness)
                 && is_drained(context, groups, id),
@@ -159,7 +164,10 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
         let has_moved =
             node.is_reachable && context.peers.get_address(node.id) != Some(&node.address);
         let is_failed_witness = node.state == MemberState::Witness && !node.is_reachable;
+        let has_displaced_shards = node.is_reachable
+            && (context.peers).has_any_condition(node.id, Condition::DisplacedShards);
         !has_moved
+            && !has_displaced_shards
             && !is_failed_witness
             && (node.replica_count == 0 || node.conditions.is_disjoint(Condition::UNHEALTHY))
     };

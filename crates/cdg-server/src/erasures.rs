@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cdg_host::{Sweep, count_unfinished_redactions};
 
+use crate::displaced::count_displaced_copies;
 use crate::http::HttpContext;
 use crate::redaction::count_scanned_copies;
 
@@ -40,7 +41,10 @@ async fn count_stored_erasures(context: &HttpContext) -> Option<usize> {
             count_unfinished_redactions(&mut reader, shard).unwrap_or(1)
                 + Sweep::list_unfinished(&mut reader, shard).map_or(1, |sweeps| sweeps.len())
         });
-        node_count + counts.sum::<usize>() + count_scanned_copies(&data_directory)
+        node_count
+            + counts.sum::<usize>()
+            + count_scanned_copies(&data_directory)
+            + count_displaced_copies(&data_directory)
     };
     tokio::task::spawn_blocking(count_all).await.ok()
 }

@@ -26,6 +26,7 @@ pub mod config;
 mod counters;
 mod delegated_tokens;
 mod descriptors;
+mod displaced;
 mod erasures;
 mod error;
 pub mod files;

@@ -19,6 +19,7 @@ use crate::client::{Backend, ClientContext, serve_clients};
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::descriptors::{fit_descriptor_limit, reserve_segment_descriptors};
+use crate::displaced::DisplacedShards;
 use crate::forwarding::{
     ClientHello, Links, ProbeResponder, Prober, RequestForwarder, RoutePublisher, Routes,
 };
@@ -69,7 +70,9 @@ pub fn run_server(
         counters.clone(),
         archive_runtime.handle().clone(),
     )?);
+    let displaced_shards = DisplacedShards::open(config)?;
     let node_config = NodeConfig {
+        displaced_shards: Some(displaced_shards.clone()),
         objects: Some(archive.clone()),
         restart_marker: open_restart_marker(config).map(|file| Arc::new(file) as _),
         ..config.create_node_config()
@@ -218,6 +221,7 @@ pub fn run_server(
         let report = move |is_valid| report_certificate(&context, &monitored, is_valid);
         client_runtime.spawn(tls.monitor_certificate(files, address.clone(), report));
     }
+    displaced_shards.start_uploads(archive.clone())?;
     archive_runtime.spawn(archive.clone().reload_periodically());
     archive_runtime.spawn(run_passes(
         archive,

@@ -42,6 +42,9 @@ impl Group {
         if !remains_leader || get_epoch(replicas.position.term) == get_epoch(self.raft.term) {
             self.set_forced_voters(None);
         }
+        if !replicas.contains(self.raft.id) {
+            self.save_earlier_epoch(context, replicas.position.term);
+        }
         if replicas.witnesses.contains(&self.raft.id) != self.is_witness() {
             // A log without payloads must never pass for a replica's, so it is erased first.
             self.recovery.reset();

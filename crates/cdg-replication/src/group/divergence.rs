@@ -3,18 +3,21 @@
 //! A replica with a divergent [`History`] is ignored, apart from queries and reports. No epoch or
 //! term can tell which history is the current one, so a replica gives up its own only when the
 //! other voters agree against it.
+//!
+//! Invariant: before a replica gives up entries for the log of another epoch, it has the driver save them.
 
 use std::sync::Arc;
 
+use raft::eraftpb::Message as RaftMessage;
 use rand::Rng;
 
 use super::Group;
-use crate::NodeId;
 use crate::context::Context;
 use crate::format::ControlEntry;
 use crate::format::record::Change;
 use crate::history::{History, get_epoch};
 use crate::replica_set::LogPosition;
+use crate::{NodeId, Output};
 
 /// The number of agreeing peers that can overrule a replica's history.
 const MIN_DIVERGED_PEER_COUNT: usize = 2;
@@ -86,6 +89,7 @@ impl Group {
         }
         tracing::warn!(group = self.id, peers = ?diverged, "discarding a history that a later forced recovery replaced");
         let replicas = self.recovery.restart_without_state();
+        self.save_displaced_state(context);
         self.discard_state(context);
         (self.replicas, self.route) = (Arc::default(), None);
         self.set_forced_voters(None);
@@ -95,6 +99,48 @@ impl Group {
         context.metrics.discarded_history_count += 1;
         self.adopt_replicas(context, &replicas);
         true
+    }
+
+    /// Call before entries are erased at the request of a leader or a replica set of `term`.
+    pub(super) fn save_earlier_epoch(&mut self, context: &mut Context, term: u64) {
+        if get_epoch(term) > get_epoch(self.get_last_position().term) {
+            self.save_displaced_state(context);
+        }
+    }
+
+    /// Call before Raft handles the append `message`. The commit index is only a hint after a restart,
+    /// so the entries that it overwrites may have been acknowledged in an earlier epoch.
+    pub(super) fn save_overwritten_entries(
+        &mut self,
+        context: &mut Context,
+        message: &RaftMessage,
+    ) {
+        let log = &self.raft.raft_log;
+        if get_epoch(message.term) > get_epoch(log.last_term())
+            && log.match_term(message.index, message.log_term)
+            && (1..=log.last_index()).contains(&log.find_conflict(&message.entries))
+        {
+            self.save_displaced_state(context);
+        }
+    }
+
+    /// Saves nothing of an incomplete replica, because complete ones have all that it has.
+    fn save_displaced_state(&mut self, context: &mut Context) {
+        let position = self.get_last_position();
+        if !self.is_replica()
+            || self.transfer.is_some()
+            || position.index == 0
+            || position < self.consistency.position
+        {
+            return;
+        }
+        self.record_changes(context);
+        let (shard, log) = (self.id, &self.raft.raft_log);
+        let entries = log.store.list_entries(log.applied + 1..position.index + 1);
+        let payloads = (entries.map(|entry| entry.data.clone()))
+            .filter(|payload| !payload.is_empty())
+            .collect();
+        context.emit_for_shard(shard, Output::SaveDisplacedShard { shard, payloads });
     }
 
     /// A forced recovery can drop entries that an absent replica has committed, and Raft never
@@ -121,11 +167,12 @@ impl Group {
             tracing::warn!(
                 group = self.id,
                 commit_index = log.committed,
-                "discarding a log that a forced recovery replaced; clients upload what they still hold"
+                "discarding a log that a forced recovery replaced"
             );
             context.metrics.discarded_log_count += 1;
         }
         if has_lost_entries || is_contradicted_witness || has_unverified_chunks {
+            self.save_earlier_epoch(context, leader_term);
             self.discard_state(context);
             // The leader may hold the only other copy of entries that this replica acknowledged.
             self.recovery.raise_floor(LogPosition {

@@ -312,6 +312,7 @@ impl Group {
             .entries
             .iter()
             .any(|entry| !entry.context.is_empty());
+        self.save_overwritten_entries(context, &message);
         self.step(message);
         if has_control_entry {
             // The next message must be compared with the new history.

@@ -214,7 +214,9 @@ impl Group {
                 cursor,
             });
         } else {
-            // The replica lacks the offered entry, so a majority without it holds all that it has.
+            // The replica lacks the offered entry, so a majority without it holds all that it has,
+            // unless a recovery was forced.
+            self.save_earlier_epoch(context, position.term);
             self.discard_state(context);
             self.transfer = Some(Transfer::new(TransferProgress::new_copy(
                 position,
