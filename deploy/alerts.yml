@@ -41,7 +41,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is 85% full, or will be full within a day."
       - alert: CdgNodeNeedsOperator
-        expr: cdg_node_condition{condition=~"low_disk_space|full_disk|invalid_certificate|blocked_client_port|diverged_history"} == 1
+        expr: cdg_node_condition{condition=~"low_disk_space|full_disk|invalid_certificate|blocked_client_port|diverged_history|displaced_shards"} == 1
         for: 1m
         labels: { severity: critical }
         annotations:

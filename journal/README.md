@@ -74,6 +74,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Generations of the administrator token](admin-tokens.md)
 - [Syncing while another shard is unavailable](shard-outages.md)
 - [Online backup without a snapshot](backup.md)
+- [What a restore changes in its backup](restored-state.md)
 - [The change feed](change-feed.md)
 - [Object storage](object-storage.md)
 - [Archiving and the last copy](archive-verification.md)
@@ -86,6 +87,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [The cluster version](cluster-version.md)
 - [Placing replicas and leaders](placement.md)
 - [Recovery from old and empty disks](recovery.md)
+- [The deltas of a displaced log](displaced-shards.md)
 - [Restart markers and witnesses](restart-markers-and-witnesses.md)
 - [Text and restorers after a restore](restored-text.md)
 - [Sockets and threads around one node thread](server-transport.md)

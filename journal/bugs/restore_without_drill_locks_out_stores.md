@@ -9,5 +9,5 @@
 - Expected: The restore is refused while the members of `--previous-dir` answer, or it is a drill by default.
 - Cause: crates/cdg-server/src/provision.rs:195 keeps the cluster ID by default, and asks no running node. Read.
 - Elsewhere: An old node that reaches such a restore at a member's address exits (documented).
-- Fix: None yet.
+- Fix: None yet. The restore could refuse while a member of `--previous-dir` answers. That was not built: `drill_refuses_newer_token`, `new_store_prefers_isolated_old_cluster` and `cdg/cluster/superseded_cluster` restore beside a running cluster on purpose, and would have to pause it.
 - Test: the scenario, an expected failure

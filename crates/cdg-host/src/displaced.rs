@@ -162,15 +162,18 @@ impl ShardHistories<'_> {
         Ok(result.map(|()| projects)?)
     }
 
-    /// Lists the values of the keys with `prefix` that only the displaced shard has.
-    pub fn list_missing_values(&mut self, prefix: &[u8]) -> Result<Vec<Bytes>, ReadError> {
-        let (mut keys, mut values) = (BTreeSet::new(), Vec::new());
+    /// Lists the entries with `prefix` whose keys only the displaced shard has.
+    pub fn list_missing_entries(
+        &mut self,
+        prefix: &[u8],
+    ) -> Result<Vec<(Vec<u8>, Bytes)>, ReadError> {
+        let (mut keys, mut entries) = (BTreeSet::new(), Vec::new());
         scan_prefix(self.surviving, self.shard, prefix, &mut |key, _| {
             keys.insert(key.to_vec());
         })?;
         scan_prefix(self.displaced, self.shard, prefix, &mut |key, value| {
-            values.extend((!keys.contains(key)).then_some(value));
+            entries.extend((!keys.contains(key)).then(|| (key.to_vec(), value)));
         })?;
-        Ok(values)
+        Ok(entries)
     }
 }

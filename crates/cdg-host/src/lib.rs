@@ -50,6 +50,7 @@ mod pieces;
 mod redaction;
 mod redaction_records;
 mod restorations;
+mod restored_shard;
 mod retention;
 mod revision;
 mod rewrite;
@@ -73,6 +74,7 @@ pub use self::local_log::{FilesPage, LogEntry, read_end_offset, read_files_page,
 pub use self::log_reader::read_stored_chunks;
 pub use self::outbox::HostOutput;
 pub use self::redaction::count_unfinished_redactions;
+pub use self::restored_shard::RestoredShard;
 pub use self::revision::{RevisionPage, RevisionRequest, ThreadRevision};
 pub use self::router::{Host, HostJob, HostJobResult};
 pub use self::scan_state::{ScanState, ThreadPage};

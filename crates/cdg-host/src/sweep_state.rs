@@ -14,6 +14,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use cdg_delta::DecodeError;
 use cdg_delta::binary::Reader;
 use cdg_wire::{ShardId, ThreadName};
@@ -87,6 +88,24 @@ fn encode_generation(generation: Generation) -> Vec<u8> {
 
 pub(crate) fn is_sweep_key(key: &[u8]) -> bool {
     key.starts_with(KEY_PREFIX)
+}
+
+/// Changes a restored entry so that its sweep is unfinished, and returns whether to keep the entry. The
+/// sweep then skips the threads whose restored logs it has covered. It starts at `unix_ms`, so that no
+/// expired fingerprint applies again.
+pub(crate) fn reopen_sweep(key: &[u8], value: &mut Bytes, unix_ms: u64) -> bool {
+    if !is_sweep_key(key) {
+        return true;
+    }
+    if let Ok(sweep) = Sweep::decode(value) {
+        *value = Sweep {
+            start_ms: unix_ms,
+            ..sweep
+        }
+        .encode()
+        .into();
+    }
+    key.last() != Some(&COMPLETION_SUFFIX)
 }
 
 pub(crate) fn write_coverage(batch: &mut WriteBatch, thread: &ThreadName, generation: Generation) {
@@ -165,9 +184,13 @@ impl Sweep {
     }
 
     pub(crate) fn write_start(&self, batch: &mut WriteBatch, project: &str) {
+        batch.put(build_key(project, START_SUFFIX), self.encode());
+    }
+
+    fn encode(&self) -> Vec<u8> {
         let mut value = encode_generation(self.generation);
         value.extend(self.start_ms.to_le_bytes());
-        batch.put(build_key(project, START_SUFFIX), value);
+        value
     }
 
     fn decode(value: &[u8]) -> Result<Self, DecodeError> {

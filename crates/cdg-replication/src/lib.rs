@@ -34,6 +34,7 @@ mod replica_set;
 mod replication;
 mod resume;
 mod status;
+mod stored_replicas;
 
 pub use condition::{Condition, Conditions};
 pub use config::{Config, DEFAULT_SHARD_COUNT, MAX_PACKET_BYTES, TICK_INTERVAL_MS, is_valid_zone};
@@ -52,6 +53,7 @@ pub use output::{
 };
 pub use replication::Replication;
 pub use status::{ClusterStatus, NodeStatus, ShardStatus};
+pub use stored_replicas::{StoredReplica, list_stored_replicas};
 
 /// Nonzero identifier of a node. It is configuration, so it survives the loss of the node's disk.
 pub type NodeId = u64;

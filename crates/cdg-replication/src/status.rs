@@ -59,6 +59,9 @@ pub struct NodeStatus {
     pub zone: Option<String>,
     pub state: MemberState,
     pub is_reachable: bool,
+    /// The node that answers knows of no process of this one. Release 0.4 never reports that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unstarted: bool,
     /// The cluster version that the node writes. `None` if the node that answers has not heard from it, or
     /// supports only version 3.
     pub version: Option<Version>,
@@ -131,6 +134,7 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
             address: member.address.clone(),
             state: member.state,
             is_reachable: context.peers.is_reachable(id),
+            is_unstarted: context.peers.get_incarnation(id).number == 0,
             version: (context.peers.get_versions(id)).map(|versions| versions.active),
             latest_version: (context.peers.get_versions(id)).map(|versions| versions.latest),
             conditions: context.peers.get_conditions(id) - hidden_conditions,

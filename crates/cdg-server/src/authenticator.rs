@@ -30,6 +30,7 @@ use crate::token_verifiers::{Credential, TokenVerifiers};
 use crate::tokens::{CACHE_LIFETIME, TokenCopy, TokenRecord, get_unix_time};
 use crate::{AdminTokenRecord, DRILL_TOKEN_PREFIX, ServerError, TokenHash};
 
+const SUSPENSION_RETRY_DELAY_MS: u32 = 1000;
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// The age of the cache at which the members are asked in place of the shard.
 const CONFIRMATION_AGE: Duration = Duration::from_secs(2);
@@ -282,7 +283,15 @@ impl Authenticator {
         if let Some(grant) = self.find_admin_grant(hash) {
             return Ok(grant);
         }
-        (self.cache.read().find_grant(hash)).map_err(|reason| self.refuse_token(reason))
+        let cache = self.cache.read();
+        // The operator is about to end this suspension, and the client may hold the only copy of deltas.
+        if (cache.tokens.get(&hash)).is_some_and(|token| token.record.awaits_enable_all()) {
+            return Err(Refusal::Retry {
+                delay_ms: SUSPENSION_RETRY_DELAY_MS,
+                reason: "a restore has suspended the token; an administrator can run `cdg token enable --all`".into(),
+            });
+        }
+        (cache.find_grant(hash)).map_err(|reason| self.refuse_token(reason))
     }
 
     /// Keeps the cache fresh, which also ends the grants of revoked tokens.

@@ -16,12 +16,14 @@ use cdg_node::NodeBuilder;
 
 use crate::admin::AdminClient;
 use crate::config::{Config, Member, read_toml_file, write_toml_file};
-use crate::files::create_private_directory;
+use crate::files::{create_private_directory, write_private_file};
 use crate::server::open_disk;
 use crate::{ClusterId, RestoreId, ServerError};
 
 /// With more members, some shard has no replica on the bootstrapped one.
 const MAX_INITIAL_MEMBER_COUNT: usize = 3;
+/// In the data directory of a restored node, from its first start on.
+const START_MARKER_FILE: &str = "started-1";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Excludes a concurrent bootstrap of the same node.
@@ -39,6 +41,27 @@ fn has_data(config: &Config) -> Result<bool, ServerError> {
     }
 }
 
+/// Returns the total size of the files in the data directory of `config`.
+pub(crate) fn measure_data(config: &Config) -> Result<u64, ServerError> {
+    let sum_sizes = |entries: fs::ReadDir| {
+        let metadata = entries.map(|entry| entry?.metadata());
+        metadata
+            .map(|metadata| metadata.map(|file| file.len() * u64::from(file.is_file())))
+            .sum()
+    };
+    (fs::read_dir(&config.data_directory).and_then(sum_sizes))
+        .map_err(ServerError::wrap_file("read", &config.data_directory))
+}
+
+/// Records that the data of a restored node is no unfinished copy, whatever its size will be.
+pub(crate) fn write_start_marker(config: &Config) -> Result<(), ServerError> {
+    let path = config.data_directory.join(START_MARKER_FILE);
+    match config.restore_id == RestoreId::default() || path.exists() {
+        true => Ok(()),
+        false => write_private_file(&path, ""),
+    }
+}
+
 /// A node listens only after [`prepare_start`] has returned its configuration.
 fn list_running_peers(config: &Config) -> impl Iterator<Item = &Member> {
     config.nodes.iter().filter(|member| {
@@ -53,13 +76,18 @@ fn list_running_peers(config: &Config) -> impl Iterator<Item = &Member> {
     })
 }
 
-/// Returns the cluster ID of the peers that answer, unless there are none or they differ.
-fn query_cluster_id(config: &Config) -> Result<Option<ClusterId>, ServerError> {
+/// Returns the cluster ID of the peers that answer, unless there are none or they differ. With
+/// `is_restored`, only peers count that know this node to have run: until then its copy may still arrive.
+fn query_cluster_id(config: &Config, is_restored: bool) -> Result<Option<ClusterId>, ServerError> {
     let mut ids = Vec::new();
     for peer in list_running_peers(config) {
         let mut client_config = config.create_client_config()?;
         client_config.servers = vec![peer.address.to_string()];
         match AdminClient::new(client_config, CONNECT_TIMEOUT)?.get_status() {
+            Ok(status)
+                if is_restored
+                    && (status.nodes.iter())
+                        .all(|node| node.id != config.node_id || node.is_unstarted) => {}
             Ok(status) => ids.push(ClusterId(status.cluster_id)),
             Err(error) => tracing::warn!(peer = peer.id, %error, "cannot read the cluster ID"),
         }
@@ -82,17 +110,26 @@ fn write_cluster_id(path: &Path, cluster_id: ClusterId) -> Result<Config, Server
 }
 
 /// Returns the configuration at `path` if the node may start: it has data, or a peer runs from which it
-/// can copy them. It then has the cluster ID of that peer.
-pub fn prepare_start(path: &Path) -> Result<Option<Config>, ServerError> {
+/// can copy them. It then has the cluster ID of that peer. `restored_bytes` is the size of the data that a
+/// restore has written for the node, all of which its first start needs.
+pub fn prepare_start(
+    path: &Path,
+    restored_bytes: Option<u64>,
+) -> Result<Option<Config>, ServerError> {
     let config = Config::load(path)?;
     let peer_id = match has_data(&config)? {
         true => None,
-        false => query_cluster_id(&config)?,
+        false => query_cluster_id(&config, restored_bytes.is_some())?,
     };
     let _lock = lock_volume(&config)?;
     match peer_id {
-        // A bootstrap may have changed the configuration before the lock was acquired.
-        _ if has_data(&config)? => Config::load(path).map(Some),
+        _ if has_data(&config)? => {
+            let is_complete = config.data_directory.join(START_MARKER_FILE).exists()
+                || restored_bytes.is_none()
+                || restored_bytes <= Some(measure_data(&config)?);
+            // A bootstrap may have changed the configuration before the lock was acquired.
+            is_complete.then(|| Config::load(path)).transpose()
+        }
         Some(id) => write_cluster_id(path, id).map(Some),
         None => Ok(None),
     }

@@ -38,6 +38,7 @@ mod https;
 mod inbox;
 mod index;
 pub mod inventory;
+pub mod later_erasures;
 mod node_thread;
 mod peer;
 pub mod provision;

@@ -9,7 +9,7 @@
 //! node-ID/           self-contained and relocatable: cdg.toml, certificates, data/
 //! ```
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -17,15 +17,17 @@ use std::str::FromStr;
 use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
+use cdg_host::RestoredShard;
 use cdg_node::{ClusterStatus, NodeBuilder, NodeId};
 pub use cdg_replication::DEFAULT_SHARD_COUNT;
 use cdg_replication::{MemberState, is_valid_zone};
-use cdg_wire::timeline::create_timeline;
+use cdg_wire::timeline::{create_timeline, is_other_restore, is_superseded};
 use serde::{Deserialize, Serialize};
 
 use crate::admin_token::generate_admin_secret;
 use crate::archive::{ArchiveSettings, Bucket, RetryLimits, SETTINGS_FILE};
 use crate::backup::{Backup, reset_pointer_terms};
+use crate::bootstrap::measure_data;
 use crate::certificates::{
     self, CA_CERTIFICATE_FILE, CA_KEY_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE,
 };
@@ -34,11 +36,15 @@ use crate::config::{
 };
 use crate::descriptors::raise_descriptor_limit;
 use crate::files::{create_private_directory, read_text_file, write_private_file};
+use crate::later_erasures::LaterErasures;
 use crate::secret::{MemberSecrets, ResultKey, append_certificate_pin};
 use crate::server::open_disk;
 use crate::site::SiteConfig;
 use crate::tls::read_certificate_pin;
-use crate::tokens::{TOKEN_SHARD, create_admin_batch, find_admin_record, suspend_legacy_tokens};
+use crate::tokens::{
+    TOKEN_SHARD, create_admin_batch, create_delete_batch, find_admin_record, get_unix_time,
+    suspend_tokens,
+};
 use crate::{
     AddressError, AdminTokenRecord, ClusterId, ClusterSecret, DRILL_TOKEN_PREFIX, NodeAddress,
     RestoreId, ServerError, TokenHash,
@@ -122,6 +128,9 @@ struct ClusterRecord {
     last_node_id: NodeId,
     /// The value of [`ClusterDirectory::list_node_ids`] when the last rotation of the secret began.
     rotation_node_ids: Option<Vec<NodeId>>,
+    /// The size of the data that the restore has written for each of its nodes, from ID 1 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    restored_bytes: Vec<u64>,
     nodes: Vec<Member>,
 }
 
@@ -129,6 +138,7 @@ pub struct ClusterDirectory {
     path: PathBuf,
     record: ClusterRecord,
     suspended_tokens: Vec<TokenHash>,
+    later_erasures: Option<LaterErasures>,
     /// Replaces `node-ID` for the one member whose files are written, if `path` is a read-only copy.
     volume_directory: Option<PathBuf>,
     /// One for each archived object that the restore in [`Self::create`] has found no intact copy of.
@@ -145,6 +155,7 @@ impl ClusterDirectory {
             path: path.to_owned(),
             record: read_toml_file(&path.join(RECORD_FILE))?,
             suspended_tokens: Vec::new(),
+            later_erasures: None,
             volume_directory: None,
             object_errors: Vec::new(),
         })
@@ -211,12 +222,14 @@ impl ClusterDirectory {
             ),
             last_node_id: nodes.len() as NodeId,
             rotation_node_ids: None,
+            restored_bytes: Vec::new(),
             nodes,
         };
         let mut cluster = Self {
             path: path.to_owned(),
             record,
             suspended_tokens: Vec::new(),
+            later_erasures: None,
             volume_directory: None,
             object_errors: Vec::new(),
         };
@@ -273,6 +286,18 @@ impl ClusterDirectory {
         self.create_credentials(previous, backup_token)?;
         let admin_token = self.read_admin_record()?;
         let (admin_batch, mut suspended_tokens) = (create_admin_batch(admin_token), HashSet::new());
+        let later_erasures = backup
+            .map(|backup| find_later_erasures(backup, previous))
+            .transpose()?;
+        let suspends_all = later_erasures
+            .as_ref()
+            .is_some_and(LaterErasures::requires_suspension);
+        let revoked_tokens = later_erasures
+            .iter()
+            .flat_map(|later| &later.revoked_tokens);
+        let revocation_batches = Vec::from_iter(revoked_tokens.copied().map(create_delete_batch));
+        let unix_ms = get_unix_time().as_millis() as u64;
+        let mut restored_bytes = Vec::new();
         for member in self.list_members() {
             self.write_node_files(member)?;
             if let Some(settings) = &archive_settings {
@@ -287,6 +312,7 @@ impl ClusterDirectory {
                 open_disk(&config)?,
                 rand::random(),
             )?;
+            let mut shards = HashMap::<_, RestoredShard>::new();
             for page in backup.into_iter().flat_map(Backup::read_pages) {
                 let (shard, mut batch) = page?;
                 reset_pointer_terms(&mut batch).map_err(|error| {
@@ -294,26 +320,50 @@ impl ClusterDirectory {
                         "the backup has an invalid pointer: {error}"
                     ))
                 })?;
+                shards
+                    .entry(shard)
+                    .or_default()
+                    .correct_page(&mut batch, unix_ms);
                 if shard == TOKEN_SHARD {
-                    suspended_tokens.extend(suspend_legacy_tokens(&mut batch, admin_token.hash));
+                    suspended_tokens.extend(suspend_tokens(
+                        &mut batch,
+                        admin_token.hash,
+                        suspends_all,
+                    ));
                 }
                 builder.write_batch(shard, &batch)?;
+            }
+            for batch in &revocation_batches {
+                builder.write_batch(TOKEN_SHARD, batch)?;
             }
             if admin_token.generation > 0 {
                 builder.write_batch(TOKEN_SHARD, &admin_batch)?;
             }
             builder.finish()?;
+            restored_bytes.extend(backup.map(|_| measure_data(&config)).transpose()?);
         }
+        self.record.restored_bytes = restored_bytes;
         if let Some(settings) = &archive_settings {
             write_toml_file(&self.path.join(SETTINGS_FILE), settings)?;
         }
         self.suspended_tokens = Vec::from_iter(suspended_tokens);
+        self.later_erasures = later_erasures;
         self.save_record()
     }
 
-    /// Lists the tokens that the restore in [`Self::create`] has suspended.
+    /// Returns what the restore in [`Self::create`] has found on the disks of the previous cluster.
+    pub fn get_later_erasures(&self) -> Option<&LaterErasures> {
+        self.later_erasures.as_ref()
+    }
+
+    /// Lists the administrator's tokens of earlier releases that the restore in [`Self::create`] has suspended.
     pub fn list_suspended_tokens(&self) -> &[TokenHash] {
         &self.suspended_tokens
+    }
+
+    /// Returns the size of the data that a restore has written for the node `id`.
+    pub fn get_restored_bytes(&self, id: NodeId) -> Option<u64> {
+        (self.record.restored_bytes.get(id.checked_sub(1)? as usize)).copied()
     }
 
     pub fn is_drill(&self) -> bool {
@@ -819,6 +869,25 @@ fn find_backup_admin_token(backup: &Backup) -> Result<Option<AdminTokenRecord>, 
         })?);
     }
     Ok(latest)
+}
+
+fn find_later_erasures(
+    backup: &Backup,
+    previous: Option<&ClusterDirectory>,
+) -> Result<LaterErasures, ServerError> {
+    let Some(previous) = previous else {
+        return Ok(LaterErasures::default());
+    };
+    let restore_id = previous.record.restore_id;
+    let cluster_id = backup.get_cluster_id().unwrap_or(previous.get_cluster_id());
+    let mut later = LaterErasures::read(backup, &previous.path, (cluster_id, restore_id))?;
+    // The disks of a cluster that an earlier restore has replaced lack all that followed it.
+    let is_replaced = |&timeline: &u64| {
+        let first_timeline = u64::from_le_bytes(restore_id.0);
+        is_other_restore(first_timeline, timeline) && is_superseded(first_timeline, timeline)
+    };
+    later.is_complete &= !backup.list_timelines().iter().any(is_replaced);
+    Ok(later)
 }
 
 fn create_restore_id(backup: &Backup, previous: Option<&ClusterDirectory>) -> RestoreId {

@@ -63,6 +63,7 @@ pub fn run_server(
     let limits = fit_descriptor_limit(config.limits);
     // Opened before listening, so that clients try another node instead of waiting for this one.
     let disk = open_disk(config)?;
+    crate::bootstrap::write_start_marker(config)?;
     let counters = Arc::new(Counters::default());
     let archive_runtime = create_runtime("cdg-archive", ARCHIVE_WORKER_COUNT)?;
     let archive = Arc::new(Archive::open(

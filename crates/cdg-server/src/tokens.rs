@@ -55,7 +55,8 @@ pub struct TokenRecord {
     pub is_sign_on: bool,
 }
 
-/// Marks a token that may have been replaced after the backup from which it was restored.
+/// Marks a token that may have been replaced or revoked after the backup from which it was restored, or
+/// that could read what was erased since.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Suspension {
     /// The value to restore when the suspension ends.
@@ -90,6 +91,17 @@ impl TokenRecord {
         }
     }
 
+    /// Returns whether a release up to 0.3.1 has created this token for the administrator. It may have been
+    /// configured and replaced after a backup, which no disk shows.
+    pub fn is_legacy_admin(&self) -> bool {
+        !self.is_ordinary && self.identity == Identity::new_admin("admin")
+    }
+
+    /// Returns whether the token has a suspension that `cdg token enable --all` ends.
+    pub(crate) fn awaits_enable_all(&self) -> bool {
+        self.suspension.is_some() && !self.is_legacy_admin()
+    }
+
     /// Returns zero for an expired token, and `None` for one that never expires.
     pub fn get_remaining_lifetime(&self) -> Option<Duration> {
         Some(Duration::from_millis(self.expires_ms?).saturating_sub(get_unix_time()))
@@ -105,7 +117,10 @@ pub(crate) fn create_put_batch(record: &TokenRecord) -> WriteBatch {
 /// Adds to `batch` the deletion of the expired tokens among `records` that are from a sign-on.
 pub(crate) fn delete_expired_sign_ons(batch: &mut WriteBatch, records: &[TokenRecord]) {
     for record in records {
-        if record.is_sign_on && record.get_remaining_lifetime() == Some(Duration::ZERO) {
+        if record.is_sign_on
+            && record.suspension.is_none()
+            && record.get_remaining_lifetime() == Some(Duration::ZERO)
+        {
             batch.delete(create_record_key(record.hash));
         }
     }
@@ -158,27 +173,36 @@ pub(crate) fn find_admin_record(page: &WriteBatch) -> serde_json::Result<Option<
     value.map(|value| serde_json::from_slice(value)).transpose()
 }
 
-/// Suspends the administrator's tokens in `page` that a release up to 0.3.1 has created, except that with
-/// `current_hash`, and returns their hashes. Each may have been configured and replaced after the backup.
-pub(crate) fn suspend_legacy_tokens(
+/// Suspends the [legacy](TokenRecord::is_legacy_admin) tokens in `page`, and returns their hashes. With
+/// `suspends_all`, it also suspends all other tokens and sign-on. The token with `current_hash` stays valid.
+pub(crate) fn suspend_tokens(
     page: &mut WriteBatch,
     current_hash: TokenHash,
+    suspends_all: bool,
 ) -> Vec<TokenHash> {
-    let mut suspended_hashes = Vec::new();
+    let mut legacy_hashes = Vec::new();
     for operation in &mut page.operations {
-        if let WriteOperation::Put { key, value } = operation
-            && key.starts_with(RECORD_KEYS.start)
+        let WriteOperation::Put { key, value } = operation else {
+            continue;
+        };
+        if key.starts_with(RECORD_KEYS.start)
             && let Ok(mut record) = serde_json::from_slice::<TokenRecord>(value)
-            && !(record.is_ordinary || record.is_configured || record.hash == current_hash)
-            && record.identity == Identity::new_admin("admin")
+            && !(record.is_configured || record.hash == current_hash)
+            && (suspends_all || record.is_legacy_admin())
         {
             let expires_ms = record.expires_ms.replace(0);
             record.suspension.get_or_insert(Suspension { expires_ms });
             *value = encode_record(&record).into();
-            suspended_hashes.push(record.hash);
+            legacy_hashes.extend(record.is_legacy_admin().then_some(record.hash));
+        } else if suspends_all
+            && key == SIGN_ON_KEYS.start
+            && let Ok(mut settings) = serde_json::from_slice::<SignOnSettings>(value)
+        {
+            settings.is_suspended = true;
+            *value = (serde_json::to_vec(&settings).expect("settings are serializable")).into();
         }
     }
-    suspended_hashes
+    legacy_hashes
 }
 
 fn encode_record(record: &TokenRecord) -> Vec<u8> {

@@ -31,7 +31,7 @@ mod storage;
 mod store;
 
 pub use config::StorageConfig;
-pub use disk::{Disk, DiskFile, DiskSpace, RealDisk, SimulatedDisk};
+pub use disk::{Disk, DiskFile, DiskSpace, ReadOnlyDisk, RealDisk, SimulatedDisk};
 pub use durable_position::DurablePosition;
 pub use error::{Damage, StorageError};
 pub use job::{Job, JobKind, JobResult};

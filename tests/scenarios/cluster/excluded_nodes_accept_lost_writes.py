@@ -2,8 +2,8 @@
 
 Node 1 and the witness stop. The operator forces recovery on nodes 2 and 3. Then node 2 stops, and
 node 3 reboots on the disk that it had before, while node 1 and the witness return. They acknowledge
-a message on the earlier timeline. When node 2 returns, they log that they discard it, and the
-store uploads it again.
+a message on the earlier timeline. When node 2 returns, they upload it to the forced
+timeline.
 
 twin: nobody forces recovery. The three running nodes have the same disks as above, and must
 acknowledge the message and keep it.
@@ -11,6 +11,7 @@ empty: node 3 gets an empty disk, so the three acknowledge nothing until node 2 
 twin, a forced recovery ends that wait.
 marker: node 3 keeps its restart marker, with the same result.
 durable: the default history, which must not lose the message if it was acknowledged.
+fresh: the default history, whose sync must return the message of the forced timeline.
 """
 
 # /// cases
@@ -19,7 +20,8 @@ durable: the default history, which must not lose the message if it was acknowle
 # empty = { duration_s = 30 }
 # "twin empty" = { duration_s = 25 }
 # marker = { duration_s = 30 }
-# durable = { duration_s = 20, failure = 'got .a lost message' }
+# durable = { duration_s = 20 }
+# fresh = { duration_s = 20, failure = 'got .a stale answer' }
 # ///
 
 import shutil
@@ -77,6 +79,9 @@ def compute_results():
             else:
                 cluster.run_command("cluster", "force-recover", "--accept-data-loss")
         replica.call_method("sync", timeout_ms=60_000)
+        if "fresh" in sys.argv:
+            is_fresh = set(replica.list_texts()) == expected_texts
+            return "all messages", "all messages" if is_fresh else "a stale answer"
 
     if 2 not in cluster.nodes:
         cluster.start_nodes(2)
@@ -84,12 +89,8 @@ def compute_results():
     is_kept = "later" in cluster.read_messages(THREAD)
     if "durable" in sys.argv:
         return "no lost message", "no lost message" if is_kept else "a lost message"
-    is_reported = is_kept or "discarding a log" in (cluster.directory / "3.log").read_text()
     cluster.read_messages(THREAD, "alice")
-    return (
-        (MUST_WAIT or not IS_FORCED, True, expected_texts),
-        (is_kept, is_reported, set(cluster.read_messages(THREAD))),
-    )
+    return (True, expected_texts), (is_kept, set(cluster.read_messages(THREAD)))
 
 
 run_comparison(compute_results)

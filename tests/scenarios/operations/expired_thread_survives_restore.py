@@ -4,7 +4,7 @@ It first expires during the backup. In the control it expires after the backup.
 """
 
 # /// cases
-# default = { duration_s = 35, failure = 'got .the prompt is in a new backup' }
+# default = { duration_s = 35 }
 # ///
 
 import time

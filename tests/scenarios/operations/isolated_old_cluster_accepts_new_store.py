@@ -3,11 +3,14 @@
 Twins: all nodes are paused, and then resume. Meanwhile the operator has restored at new addresses,
 and those nodes are down for a restart; or, with `pause`, has done nothing. The client lists the
 same servers, and gets an acknowledgement, in both. --control kills the old nodes instead.
+
+sandbox: the store ends at its first acknowledgement, and the restored cluster must get its message.
 """
 
 # /// cases
 # default = { duration_s = 8 }
 # pause = { duration_s = 4 }
+# sandbox = { duration_s = 8, failure = 'got \[\]$' }
 # ///
 
 import signal
@@ -38,7 +41,10 @@ def compute_results():
         replica.call_method("append_message", role="user", text="text")
         if not is_killed:
             replica.call_method("sync", timeout_ms=60000)
-        if current is not cluster:
+        if "sandbox" in sys.argv and not is_killed:
+            replica.kill_process()
+            current.start_nodes(*current.addresses)
+        elif current is not cluster:
             cluster.kill_nodes()
             current.start_nodes(*current.addresses)
             replica.call_method("sync", timeout_ms=60000)

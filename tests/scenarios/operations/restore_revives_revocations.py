@@ -5,9 +5,9 @@ In the control the backup follows it.
 """
 
 # /// cases
-# token = { duration_s = 10, failure = 'got .readable' }
-# thread = { duration_s = 5, failure = 'got .readable' }
-# secret = { duration_s = 15, failure = 'got .readable' }
+# token = { duration_s = 10 }
+# thread = { duration_s = 5 }
+# secret = { duration_s = 15 }
 # ///
 
 import sys

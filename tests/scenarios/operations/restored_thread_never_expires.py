@@ -5,7 +5,7 @@ end before the backup begins.
 """
 
 # /// cases
-# default = { duration_s = 40, failure = 'got \[.web/' }
+# default = { duration_s = 40 }
 # ///
 
 import itertools

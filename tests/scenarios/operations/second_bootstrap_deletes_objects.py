@@ -5,7 +5,7 @@ addresses, so the first is stopped meanwhile. In the control the second has a se
 """
 
 # /// cases
-# default = { duration_s = 30, failure = 'got .lost' }
+# default = { duration_s = 30 }
 # ///
 
 import shutil

@@ -5,7 +5,7 @@ again, one pod at a time. --control attaches them while all pods are stopped.
 """
 
 # /// cases
-# default = { duration_s = 40, needs = ["setpriv"], failure = 'got \[\]$' }
+# default = { duration_s = 40, needs = ["setpriv"] }
 # ///
 
 import shutil

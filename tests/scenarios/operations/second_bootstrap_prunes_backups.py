@@ -5,7 +5,7 @@ In the control the second cluster has a secret of its own.
 """
 
 # /// cases
-# default = { duration_s = 12, failure = 'got \[\]$' }
+# default = { duration_s = 12 }
 # ///
 
 import shutil

@@ -4,7 +4,7 @@ The copies run at 2 MB/s. --control makes them before the pods start.
 """
 
 # /// cases
-# default = { duration_s = 50, needs = ["setpriv"], failure = 'got ..healthy.: False' }
+# default = { duration_s = 50, needs = ["setpriv"] }
 # ///
 
 import os

@@ -4,7 +4,7 @@ The first redaction runs during the backup. In the control it runs after the bac
 """
 
 # /// cases
-# default = { duration_s = 45, failure = 'got .[1-9]\d* of 20 clones have the text' }
+# default = { duration_s = 45 }
 # ///
 
 import time

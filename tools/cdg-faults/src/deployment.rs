@@ -133,7 +133,10 @@ impl Deployment {
             .args(["cluster", "restore", "--backup"])
             .arg(self.directory.join("backup"));
         command.arg("--previous-dir").arg(previous_directory);
-        self.create_nodes(command, node_count)
+        self.create_nodes(command, node_count)?;
+        self.clear_faults()?;
+        let command = self.create_command(&["token", "enable", "--all"]);
+        (self.start_operator_command(command, COMMAND_TIMEOUT)?).wait_for_success()
     }
 
     pub fn begin_backup(&self, timeout: &str) -> Result<OperatorCommand> {

@@ -101,9 +101,10 @@ impl ShardHost {
         thread.install_coverage(records.coverage, is_leader);
         let waiters = thread.load_waiters.take();
         if is_leader {
-            // The previous host may have stopped before it recorded the log's size.
+            // The previous host may have stopped before it recorded the log's size, and a backup may
+            // have the size of a later log.
             let lacks_size = (records.summary.as_ref())
-                .is_some_and(|summary| summary.byte_count < thread.index.end_position);
+                .is_some_and(|summary| summary.byte_count != thread.index.end_position);
             thread.catalog = records.summary.map(Into::into);
             if let Some(record) = thread.catalog.as_mut().filter(|_| lacks_size) {
                 record.record_migration(&mut cleanup, thread.index.end_position, 0);

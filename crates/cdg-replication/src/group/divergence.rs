@@ -136,10 +136,7 @@ impl Group {
         }
         self.record_changes(context);
         let (shard, log) = (self.id, &self.raft.raft_log);
-        let entries = log.store.list_entries(log.applied + 1..position.index + 1);
-        let payloads = (entries.map(|entry| entry.data.clone()))
-            .filter(|payload| !payload.is_empty())
-            .collect();
+        let payloads = log.store.list_payloads(log.applied);
         context.emit_for_shard(shard, Output::SaveDisplacedShard { shard, payloads });
     }
 

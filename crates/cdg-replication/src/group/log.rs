@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use bytes::Bytes;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, Raft, RaftState, Storage, StorageError};
 
@@ -112,6 +113,13 @@ impl ReplicaLog {
         let to_offset = |index: u64| (index - self.base.index - 1) as usize;
         self.entries
             .range(to_offset(indexes.start)..to_offset(indexes.end))
+    }
+
+    /// Lists the payloads of the entries after `index`.
+    pub fn list_payloads(&self, index: u64) -> Vec<Bytes> {
+        let entries =
+            (self.entries.iter()).filter(|entry| entry.index > index && !entry.data.is_empty());
+        entries.map(|entry| entry.data.clone()).collect()
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {

@@ -200,6 +200,7 @@ impl Group {
                 create_cursor_after(log.applied),
             ),
         };
+        self.save_earlier_epoch(context, term);
         if journal_start.index < cursor.index
             && get_epoch(previous.term) == get_epoch(position.term)
         {
@@ -214,9 +215,7 @@ impl Group {
                 cursor,
             });
         } else {
-            // The replica lacks the offered entry, so a majority without it holds all that it has,
-            // unless a recovery was forced.
-            self.save_earlier_epoch(context, position.term);
+            // The replica lacks the offered entry, so a majority without it holds all that it has.
             self.discard_state(context);
             self.transfer = Some(Transfer::new(TransferProgress::new_copy(
                 position,

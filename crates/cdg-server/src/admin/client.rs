@@ -182,6 +182,21 @@ impl AdminClient {
         Ok(record)
     }
 
+    /// Ends the suspension of sign-on, and of all tokens but the [legacy](TokenRecord::is_legacy_admin) ones.
+    /// Returns the enabled records.
+    pub fn enable_all_tokens(&mut self) -> Result<Vec<TokenRecord>, SyncError> {
+        let mut records = self.list_tokens()?;
+        records.retain(TokenRecord::awaits_enable_all);
+        let records = (records.into_iter().map(|record| self.enable_token(record)))
+            .collect::<Result<_, _>>()?;
+        if let Some(mut settings) = self.read_sign_on_settings()?
+            && std::mem::take(&mut settings.is_suspended)
+        {
+            self.write_sign_on_settings(Some(settings))?;
+        }
+        Ok(records)
+    }
+
     /// Returns once no node accepts a new connection with any of the tokens.
     pub fn revoke_tokens(&mut self, hashes: &[TokenHash]) -> Result<(), SyncError> {
         for &hash in hashes {
@@ -260,6 +275,15 @@ impl AdminClient {
             node_id,
             has_records,
         })
+    }
+
+    pub(crate) fn put_fingerprint(
+        &mut self,
+        shard: ShardId,
+        key: Vec<u8>,
+        value: Vec<u8>,
+    ) -> Result<(), SyncError> {
+        self.exchange_json(&AdminRequest::PutFingerprint { shard, key, value })
     }
 
     pub(crate) fn refresh_tokens(&mut self, node_id: NodeId) -> Result<(), SyncError> {

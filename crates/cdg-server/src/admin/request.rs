@@ -46,6 +46,13 @@ pub(crate) enum AdminRequest {
     ReadAudit(AuditRequest),
     /// It needs the node token.
     PutAuditEvent(AuditEvent),
+    /// Stores the entry of a fingerprint from a displaced shard. It needs the node token. Release 0.4
+    /// refuses it, and the node repeats it until that leader is upgraded.
+    PutFingerprint {
+        shard: cdg_node::ShardId,
+        key: Vec<u8>,
+        value: Vec<u8>,
+    },
     /// `None` turns sign-on off.
     PutSignOnSettings(Option<Box<SignOnSettings>>),
     PutToken(TokenRecord),

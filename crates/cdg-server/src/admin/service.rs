@@ -99,6 +99,19 @@ impl AdminService {
             AdminRequest::PutAuditEvent(event) => {
                 encode_json(self.audit.write_event(&event).await?)
             }
+            AdminRequest::PutFingerprint { shard, key, value } => {
+                if !identity.is_node() || !cdg_host::FingerprintSet::is_storage_key(&key) {
+                    let reason = format!("user {user:?} is no node, or the key is no fingerprint");
+                    return Err(Refusal::Unauthorized(reason));
+                }
+                let mut batch = WriteBatch::default();
+                batch.put(key, value);
+                (self
+                    .inbox
+                    .execute_request(ShardRequest::Write { shard, batch }))
+                .await?;
+                encode_json(())
+            }
             AdminRequest::PutSignOnSettings(settings) => {
                 let version = self.inbox.call_node(|node| node.get_version()).await?;
                 version.require(Version::V4, "sign-on")?;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use cdg_client::sync::{RequestClient, SyncDriver};
 use cdg_client::{Batch, Store, Upload};
 use cdg_graph::DeltaId;
+use cdg_host::FingerprintSet;
 use cdg_host::displaced::{DisplacedEntry, ShardHistories, ThreadDifference};
 use cdg_host::store::ShardReader;
 use cdg_index::SYNC_TIMEOUT;
@@ -23,6 +24,7 @@ use crate::admin::AdminClient;
 use crate::config::Config;
 use crate::tokens::REVOCATION_KEYS;
 
+const FINGERPRINT_KEY_PREFIX: &[u8] = b"f";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the number of threads that differed. A thread that fails does not delay the others.
@@ -43,9 +45,16 @@ pub(super) fn upload_shard(
         displaced,
         surviving: &mut RemoteShard(AdminClient::new(client_config, REQUEST_TIMEOUT)?),
     };
-    let revocations = histories.list_missing_values(REVOCATION_KEYS.start)?;
-    let hashes = revocations.iter().filter_map(|value| value.first_chunk());
+    let revocations = histories.list_missing_entries(REVOCATION_KEYS.start)?;
+    let hashes = revocations
+        .iter()
+        .filter_map(|(_, value)| value.first_chunk());
     admin.revoke_tokens(&Vec::from_iter(hashes.copied().map(TokenHash)))?;
+    for (key, value) in histories.list_missing_entries(FINGERPRINT_KEY_PREFIX)? {
+        if FingerprintSet::is_storage_key(&key) {
+            admin.put_fingerprint(shard, key, value.into())?;
+        }
+    }
     let (mut last_error, mut thread_count) = (upload_blobs(&mut client, &mut histories).err(), 0);
     for thread in histories.list_threads()? {
         let result = match histories.compare_thread(&thread)? {

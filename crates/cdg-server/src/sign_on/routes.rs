@@ -97,6 +97,13 @@ impl SignOnService {
             );
             // The settings of a drill name the viewer of the cluster that it copies.
             let settings = client.read_sign_on_settings()?.filter(|_| !self.is_drill);
+            if settings
+                .as_ref()
+                .is_some_and(|settings| settings.is_suspended)
+            {
+                let reason = "a restore has suspended sign-on; an administrator can run `cdg token enable --all`";
+                return Err(SignOnError::Unavailable(reason.into()));
+            }
             let reason = "this cluster has no identity provider; an administrator can run `cdg sign-on enable`";
             handle(
                 settings.ok_or_else(|| SignOnError::Invalid(reason.into()))?,

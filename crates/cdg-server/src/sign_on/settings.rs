@@ -31,6 +31,9 @@ pub struct SignOnSettings {
     /// For each group, its role in each project.
     pub group_roles: BTreeMap<String, BTreeMap<String, AccessRole>>,
     pub lifetime_s: u64,
+    /// A restore sets this together with the suspension of all tokens.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_suspended: bool,
 }
 
 /// Refuses a URL over which credentials would cross a network in clear text.

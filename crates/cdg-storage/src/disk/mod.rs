@@ -4,12 +4,14 @@
 //! be lost in whole or in part and in any order, without changing other bytes; a rename is atomic;
 //! and a created, renamed or removed name is durable only after [`Disk::sync_directory`].
 
+mod read_only;
 mod real;
 mod simulated;
 
 use std::io;
 use std::time::Duration;
 
+pub use read_only::ReadOnlyDisk;
 pub use real::RealDisk;
 pub use simulated::SimulatedDisk;
 

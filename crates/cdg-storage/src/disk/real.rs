@@ -39,14 +39,18 @@ impl RealDisk {
     }
 }
 
+pub(super) fn list_file_names(path: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(path)? {
+        names.extend(entry?.file_name().into_string());
+    }
+    names.sort_unstable();
+    Ok(names)
+}
+
 impl Disk for RealDisk {
     fn list_files(&self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            names.extend(entry?.file_name().into_string());
-        }
-        names.sort_unstable();
-        Ok(names)
+        list_file_names(&self.path)
     }
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {

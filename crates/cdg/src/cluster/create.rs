@@ -6,6 +6,7 @@ use anyhow::Result;
 
 use cdg_server::archive::ArchiveSettings;
 use cdg_server::backup::Backup;
+use cdg_server::later_erasures::LaterErasures;
 use cdg_server::provision::{
     ClusterDirectory, ClusterSpec, DEFAULT_SHARD_COUNT, InitialContent, NodeLocation, TlsMode,
 };
@@ -142,6 +143,9 @@ fn create_cluster(
         );
     }
     print_client_environment(&directory);
+    if let Some(erasures) = directory.get_later_erasures() {
+        print_later_erasures(erasures);
+    }
     for id in directory
         .list_suspended_tokens()
         .iter()
@@ -159,6 +163,35 @@ fn create_cluster(
         );
     }
     Ok(())
+}
+
+fn print_later_erasures(erasures: &LaterErasures) {
+    for hash in &erasures.revoked_tokens {
+        println!(
+            "Token {} was revoked after the backup, and stays revoked.",
+            hash.get_id()
+        );
+    }
+    for thread in &erasures.deleted_threads {
+        eprintln!("warning: thread {thread} was deleted after the backup");
+    }
+    for thread in &erasures.redacted_threads {
+        eprintln!("warning: thread {thread} was redacted after the backup");
+    }
+    if erasures.has_fingerprints {
+        eprintln!("warning: `cdg redact --text` ran after the backup");
+    }
+    if !erasures.is_complete {
+        eprintln!(
+            "warning: --previous-dir lacks the node directories that could show what was revoked or erased after the backup"
+        );
+    }
+    if erasures.requires_suspension() {
+        eprintln!(
+            "warning: users' tokens and sign-on are suspended; repeat the revocations, deletions and redactions \
+             since the backup, and then run `cdg token enable --all`"
+        );
+    }
 }
 
 pub fn print_client_environment(directory: &ClusterDirectory) {

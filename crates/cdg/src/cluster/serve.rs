@@ -72,12 +72,22 @@ pub fn run_bootstrap(arguments: BootstrapArguments) -> Result<()> {
 }
 
 /// Returns the configuration with which the node starts, or `None` if a signal has ended the wait.
-fn wait_for_cluster(config_path: &Path, stop_signal: &mut StopSignal) -> Result<Option<Config>> {
+fn wait_for_cluster(
+    config_path: &Path,
+    restored_bytes: Option<u64>,
+    stop_signal: &mut StopSignal,
+) -> Result<Option<Config>> {
     for attempt_count in 0_u64.. {
-        if let Some(config) = prepare_start(config_path)? {
+        if let Some(config) = prepare_start(config_path, restored_bytes)? {
             return Ok(Some(config));
         }
-        if attempt_count.is_multiple_of(WAIT_LOG_ATTEMPT_COUNT) {
+        let is_log_due = attempt_count.is_multiple_of(WAIT_LOG_ATTEMPT_COUNT);
+        if is_log_due && restored_bytes.is_some() {
+            tracing::warn!(
+                restored_bytes,
+                "this node has no data or only a part of it; copy its directory of the restore, or if it has run before, start another node"
+            );
+        } else if is_log_due {
             tracing::warn!(
                 "this node has no data, and no other node is running; if the cluster is new, run `cdg cluster bootstrap` once, and otherwise start another node or restore a backup"
             );
@@ -109,8 +119,12 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
     } else {
         let config = Config::load(&config_path)?;
         install_logger(&config.log)?;
-        let config = match arguments.cluster_dir {
-            Some(_) => wait_for_cluster(&config_path, &mut stop_signal)?,
+        let config = match &arguments.cluster_dir {
+            Some(path) => {
+                let restored_bytes =
+                    ClusterDirectory::open(path)?.get_restored_bytes(config.node_id);
+                wait_for_cluster(&config_path, restored_bytes, &mut stop_signal)?
+            }
             None => Some(config),
         };
         let Some(config) = config else {

@@ -110,6 +110,7 @@ impl EnableArguments {
             group_roles.entry(group).or_default().insert(project, role);
         }
         Ok(SignOnSettings {
+            is_suspended: false,
             issuer: self.issuer,
             client_id: self.client_id,
             client_secret: self

@@ -57,7 +57,11 @@ enum Command {
     /// End the suspension of a token by a restore
     Enable {
         /// The ID shown by `cdg token list`
-        id: String,
+        #[arg(required_unless_present = "all")]
+        id: Option<String>,
+        /// Enable all users' tokens and sign-on, once the erasures since the backup have been repeated
+        #[arg(long, conflicts_with = "id")]
+        all: bool,
     },
     /// Revoke tokens and close their connections
     Revoke {
@@ -109,7 +113,10 @@ pub fn run_token_command(arguments: Arguments) -> Result<()> {
             Ok(())
         }
         Command::List => print_tokens(client.list_tokens()?, arguments.json),
-        Command::Enable { id } => {
+        Command::Enable { id: None, .. } => {
+            print_tokens(client.enable_all_tokens()?, arguments.json)
+        }
+        Command::Enable { id: Some(id), .. } => {
             let record = client
                 .list_tokens()?
                 .into_iter()

@@ -48,6 +48,16 @@ fn restore_keeps_tokens_and_replicas_upload_what_the_backup_lacks() {
 
     let restored = restore_cluster(&cluster, &backup_directory, 3);
     let alice = restored.get_endpoint().with_token(&alice.token);
+    // No old disk can show that the token was not revoked.
+    expect_command_error(
+        &mut create_command(&alice, "threads --timeout 3s"),
+        "suspended the token",
+    );
+    run_command(&mut create_command(
+        &restored.get_endpoint(),
+        "token enable --all",
+    ))
+    .unwrap();
     assert!(download_messages(&alice, THREAD) == backed_up_messages);
     upload_message(&alice, THREAD, "after the restore");
 
