@@ -25,9 +25,27 @@ pub fn rename_with_flags(
     rustix::fs::renameat_with(&directory, from, &directory, to, flags)
 }
 
-/// Returns whether a process has `file` open for writing. Linux refuses a read lease on such a file.
-#[cfg(target_os = "linux")]
+/// Returns whether a process is known to have `file` open for writing.
 pub fn is_open_for_writing(file: File) -> bool {
+    probe_writer(file).unwrap_or(false)
+}
+
+/// Returns `false` only if no process is known to have the file at `path` open for writing. Where
+/// leases give no answer, this runs `lsof`.
+pub fn may_have_writer(path: &Path) -> bool {
+    let run_lsof = || {
+        let mut command = std::process::Command::new("lsof");
+        let output = command.args(["-w", "-t", "--"]).arg(path).output().ok()?;
+        (output.stderr.is_empty()).then_some(!output.stdout.is_empty())
+    };
+    (File::open(path).ok().and_then(probe_writer))
+        .or_else(run_lsof)
+        .unwrap_or_else(|| path.exists())
+}
+
+/// Linux refuses a read lease on a file that is open for writing. Returns `None` if that is no test for `file`.
+#[cfg(target_os = "linux")]
+fn probe_writer(file: File) -> Option<bool> {
     use std::os::fd::AsRawFd;
 
     const F_SETSIG: libc::c_int = 10;
@@ -36,21 +54,22 @@ pub fn is_open_for_writing(file: File) -> bool {
     if rustix::fs::fstatfs(&file)
         .is_ok_and(|stat| NETWORK_FILE_SYSTEMS.contains(&(stat.f_type as u32)))
     {
-        return false;
+        return None;
     }
     // SAFETY: the descriptor is open, and both commands take an integer. Closing `file` ends
     // the lease. If a writer breaks it first, the signal is SIGURG, which is ignored by default.
-    let is_refused = unsafe {
+    let is_granted = unsafe {
         libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG) == 0
-            && libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) != 0
+            && libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) == 0
     };
-    is_refused && io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
+    (is_granted || io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock)
+        .then_some(!is_granted)
 }
 
 /// Other systems have no file leases.
 #[cfg(not(target_os = "linux"))]
-pub fn is_open_for_writing(_file: File) -> bool {
-    false
+fn probe_writer(_file: File) -> Option<bool> {
+    None
 }
 
 /// Makes every write to the file system of `directory` durable.
@@ -118,6 +137,8 @@ pub struct DirectoryReader {
     pub program: String,
     /// Whether a signal, a debugger or a slow disk has suspended it.
     pub is_suspended: bool,
+    /// Whether its current directory is inside the root, as that of an agent or an editor is.
+    pub is_inside: bool,
     /// When the names in one of those directories last changed.
     pub change_time_ms: u64,
 }
@@ -154,6 +175,8 @@ pub fn list_directory_readers(root: &Path) -> Vec<DirectoryReader> {
                 process_id,
                 program: program.to_owned(),
                 is_suspended: fields.starts_with(['T', 't', 'D']),
+                is_inside: (process.path().join("cwd").read_link())
+                    .is_ok_and(|directory| directory.starts_with(root)),
                 change_time_ms,
             })
         })

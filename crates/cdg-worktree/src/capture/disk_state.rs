@@ -48,6 +48,8 @@ pub struct DiskState {
     pub changes: Vec<FileChange>,
     /// The files that are being written, and that a later scan must read again.
     pub unsettled_paths: BTreeSet<String>,
+    /// The sorted removals in `unsettled_paths` whose program may be removing the whole directory.
+    pub deferred_removals: Vec<String>,
     /// Files and directories whose text stays out of the thread, and that may have changed.
     pub ignored_paths: Vec<String>,
     pub(super) admission: AdmissionUpdate,

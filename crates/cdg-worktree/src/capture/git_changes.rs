@@ -147,6 +147,9 @@ impl Capture {
         }
         Ok(Some(GitBaseline {
             unreplaced_paths,
+            may_be_rebuild: !state.created_paths.is_empty()
+                && state.old_git.as_ref() == Some(&state.new_git)
+                && self.layout.is_watched()?,
             commit: (state.old_git.as_ref().unwrap_or(&state.new_git).head).clone(),
             staged_blobs: (changes.filter_map(|change| blobs.remove_entry(&change.path))).collect(),
             unscanned_commits: state.unscanned_commits.clone(),

@@ -31,6 +31,7 @@ pub mod scanning;
 pub mod spool;
 mod submodules;
 mod temporary_copies;
+mod unfinished_changes;
 mod unimported_files;
 mod unrecorded_writes;
 mod unscanned_calls;

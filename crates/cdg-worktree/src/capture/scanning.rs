@@ -35,7 +35,8 @@ const MAX_CONVERSION_BATCH_BYTES: usize = 128 << 20;
 /// A creation or removal is recorded only if it lasts this long. `sed -i` and editors pass through
 /// both while they save, and their temporary file may hold the text of an ignored one.
 const MIN_TREE_CHANGE_AGE_MS: u64 = 30;
-/// A file that stays open for writing, such as a log, is recorded after this long without a write.
+/// A file that stays open for writing, such as a log, is recorded after this long without a write,
+/// unless it is empty: a shell truncates the target of `>` before the command starts.
 const OPEN_FILE_IDLE_MS: u64 = 5_000;
 
 impl DiskChange {
@@ -61,9 +62,11 @@ impl DiskChange {
     fn is_settled(&self, root: &DirectoryHandle) -> bool {
         let name = split_path(&self.path).1;
         match (&self.file, root.find_file(&self.path)) {
-            (Some((_, before)), Some((directory, _))) => {
-                let is_idle =
-                    get_time_ms().abs_diff(before.get_change_time_ms()) >= OPEN_FILE_IDLE_MS;
+            (Some((content, before)), Some((directory, _))) => {
+                let is_truncated =
+                    self.old_entry.is_some() && self.is_loaded && content.bytes.is_empty();
+                let is_idle = !is_truncated
+                    && get_time_ms().abs_diff(before.get_change_time_ms()) >= OPEN_FILE_IDLE_MS;
                 // In this order, a writer is either still open or has already changed the metadata.
                 (is_idle || !directory.is_open_for_writing(name))
                     && directory
@@ -213,7 +216,7 @@ impl Capture {
             delayed_paths.append(&mut self.list_unsettled_inode_moves(&scan)?);
             delayed_paths.append(&mut admission.delayed_paths);
             let has_concurrent_rename = scan.has_concurrent_rename;
-            let state = self.select_changes(scan, &rules, delayed_paths)?;
+            let state = self.select_changes(scan, &rules, &new_git, delayed_paths)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_snapshot(&new_git)?;
             if latest_git == new_git || attempt_count > MAX_SCAN_ATTEMPT_COUNT {
@@ -332,41 +335,23 @@ impl Capture {
         Ok(paths)
     }
 
-    /// Git removes files before it writes the index that explains why. Lists the removals of `scan`
-    /// that wait for that index, and the new paths to which those files have moved.
-    fn list_possible_git_removals(&self, scan: &Scan) -> BTreeSet<String> {
-        let digests = BTreeSet::from_iter(scan.list_removals().map(|(_, digest)| digest));
-        if digests.is_empty()
-            || (self.get_checkout())
-                .is_none_or(|repository| !repository.may_be_removing_files(scan.rename_time_ms))
-        {
-            return BTreeSet::new();
-        }
-        let is_moved = |change: &DiskChange| {
-            let (directory, name) = split_path(&change.path);
-            let entry = (scan.records.get(directory)).and_then(|record| record.files.get(name));
-            change.old_entry.is_none()
-                && entry.is_some_and(|entry| digests.contains(&entry.disk_digest))
-        };
-        let changes =
-            (scan.changes.iter()).filter(|change| change.file.is_none() || is_moved(change));
-        changes.map(|change| change.path.clone()).collect()
-    }
-
     /// Converts the changes of `scan` to their stored form. One that may not be recorded, or not
     /// yet, keeps its old index entry, so no checkout overwrites the file.
     fn select_changes(
         &self,
         mut scan: Scan,
         rules: &FileRules,
+        git: &GitSnapshot,
         mut unsettled_paths: BTreeSet<String>,
     ) -> Result<DiskState> {
-        unsettled_paths.append(&mut self.list_possible_git_removals(&scan));
+        let mut unfinished = self.list_unfinished_changes(&scan, rules, git);
+        unsettled_paths.append(&mut unfinished.paths);
         // Every scan finds the files outside a sparse checkout absent.
         (scan.inspected_paths).retain(|path| !rules.hidden_paths.contains(path));
         let mut index = IndexEditor::with_records(&self.database, scan.records);
         let mut state = DiskState {
             unsettled_paths,
+            deferred_removals: unfinished.deferred_removals,
             inspected_paths: scan.inspected_paths,
             skipped: scan.skipped,
             rename_time_ms: scan.rename_time_ms,

@@ -46,6 +46,10 @@ pub type PathBlobs = BTreeMap<String, Option<GitBlob>>;
 /// `HEAD` and git's index before a scan's changes. The later ones may hold those changes themselves.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GitBaseline {
+    /// Whether the new files may end a removal that a watcher has published unasked, as in
+    /// `make clean; make`. Git has then changed neither its index nor `HEAD` since the previous scan.
+    #[serde(default)]
+    pub may_be_rebuild: bool,
     /// `None` on a branch without commits.
     pub commit: Option<String>,
     /// The changed paths at which the index differed from `commit`.

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::submodules::{MODULES_FILE_NAME, Submodule, is_in_submodule};
 use super::{PathBlobs, Repository, compute_fingerprint};
-use crate::clock::get_time_ms;
+use crate::clock::{convert_to_ms, get_time_ms};
 use crate::error::Result;
+use crate::platform::may_have_writer;
 
 /// Releases up to 0.3.1 stored no format, which reads as 0.
 const FORMAT_VERSION: u32 = 1;
@@ -19,7 +20,7 @@ const ACTIVITY_FILES: [&str; 4] = ["HEAD", "index", "logs/HEAD", "reftable/table
 
 /// A checkout writes the files, then the index, and moves `HEAD` within about this time.
 const HEAD_UPDATE_DELAY: Duration = Duration::from_millis(500);
-/// An older `index.lock` belongs to a crashed command, or to one that waits for an editor.
+/// An older lock that no process has open belongs to a crashed command, or to one that waits for an editor.
 const MAX_LOCK_AGE: Duration = Duration::from_secs(30);
 /// A command that has changed files renames the complete `index.lock` within this time.
 const INDEX_COMMIT_DELAY: Duration = Duration::from_secs(2);
@@ -37,7 +38,7 @@ pub const DETACHED_HEAD: &str = "HEAD";
 pub struct GitSnapshot {
     format: u32,
     fingerprint: u64,
-    /// When a scan first saw this state.
+    /// When a scan first saw this state, or when the git command that was running then had started.
     time_ms: u64,
     pub head: Option<String>,
     /// `None` if it is unknown.
@@ -209,6 +210,7 @@ impl Repository {
         if self.matches_snapshot(known) {
             return Ok(known.clone());
         }
+        let time_ms = time_ms.min(self.find_write_start_ms(0).unwrap_or(time_ms));
         if known.format < FORMAT_VERSION {
             self.remove_time_markers();
         }
@@ -315,21 +317,33 @@ impl Repository {
     }
 
     pub(crate) fn is_index_locked(&self) -> bool {
-        self.is_newer_than("index.lock", MAX_LOCK_AGE)
+        self.is_newer_than("index.lock", MAX_LOCK_AGE) || self.find_write_start_ms(0).is_some()
     }
 
-    /// Returns whether a running git command may have made a removal at `removal_time_ms`. Git fills
-    /// `index.lock` after its last change of a file, and before `git commit` starts hooks or an editor.
-    pub(crate) fn may_be_removing_files(&self, removal_time_ms: u64) -> bool {
-        let read_index_time = || {
-            let lock = self.git_directory.join("index.lock").metadata().ok()?;
-            lock.modified().ok().filter(|_| lock.len() > 0)
-        };
-        self.is_index_locked()
-            && read_index_time().is_none_or(|time| {
-                time >= UNIX_EPOCH + Duration::from_millis(removal_time_ms)
-                    && self.is_newer_than("index.lock", INDEX_COMMIT_DELAY)
-            })
+    /// If a git command that has yet to commit its index may have changed a file at `change_time_ms`,
+    /// returns when it took `index.lock`. Git keeps that open while it changes files, however long that
+    /// takes. It fills and closes it after the last one, and before `git commit` starts hooks or an editor.
+    fn find_write_start_ms(&self, change_time_ms: u64) -> Option<u64> {
+        let path = self.git_directory.join("index.lock");
+        let lock = path.metadata().ok()?;
+        let (is_empty, write_time) = (lock.len() == 0, lock.modified().ok()?);
+        let is_running = (is_empty || convert_to_ms(write_time) >= change_time_ms)
+            && (self.is_newer_than("index.lock", INDEX_COMMIT_DELAY) || may_have_writer(&path));
+        let start_time = (lock.created().ok()).or(is_empty.then_some(write_time));
+        is_running.then(|| start_time.map_or(0, convert_to_ms))
+    }
+
+    /// As [`Self::find_write_start_ms`], for this repository and the submodules of `snapshot`.
+    pub(crate) fn find_running_write(
+        &self,
+        snapshot: &GitSnapshot,
+        change_time_ms: u64,
+    ) -> Option<u64> {
+        let submodules = (snapshot.list_submodules()).filter_map(|submodule| submodule.open(self));
+        submodules
+            .filter_map(|inner| inner.find_write_start_ms(change_time_ms))
+            .chain(self.find_write_start_ms(change_time_ms))
+            .min()
     }
 
     /// Returns whether a git command may be in the middle of writing the working tree.

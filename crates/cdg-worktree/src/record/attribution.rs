@@ -17,26 +17,16 @@ use crate::sessions::{CallPhase, InputStatus, OpenCall};
 
 /// Changes with no known cause share one `system` message for each interval of this length.
 const SYSTEM_MESSAGE_INTERVAL_MS: u64 = 15 * 60 * 1000;
-/// After this time, a call without a closing hook more probably belongs to a killed agent.
-const MAX_RUNNING_TIME_MS: u64 = 15 * 60 * 1000;
 
-/// Returns the execution and the paths of `open` at `time_ms`, by looking ahead in the spool.
-fn follow_call<'a>(
-    open: &'a OpenCall,
-    time_ms: u64,
-    later: &'a [SpoolEntry],
-) -> (Execution, &'a [String]) {
+/// Returns the execution and the paths of `open`, by looking ahead in the spool. Its age is no evidence:
+/// a permission dialog or a suspended machine can delay a call for hours.
+fn follow_call<'a>(open: &'a OpenCall, later: &'a [SpoolEntry]) -> (Execution, &'a [String]) {
     let execution = match open.phase {
         CallPhase::Running | CallPhase::Detached => {
             match open.find_end(later).map(|event| &event.kind) {
                 Some(EventKind::ToolEnd(call)) => return (Execution::Confirmed, &call.paths),
                 None if open.call.is_enclosing => Execution::Confirmed,
-                None if open.phase == CallPhase::Running
-                    && !open.is_superseded
-                    && time_ms < open.start_time_ms + MAX_RUNNING_TIME_MS =>
-                {
-                    Execution::Open
-                }
+                None if open.phase == CallPhase::Running && !open.is_superseded => Execution::Open,
                 _ => Execution::Doubtful,
             }
         }
@@ -109,7 +99,8 @@ impl Recorder<'_> {
         self.state.sessions.open_calls.iter().any(|open| {
             open.call.effect == ToolEffect::WritesNamedPaths
                 && open.call.paths.iter().any(|path| paths.contains(path))
-                && follow_call(open, entry.time_ms, later).0 == Execution::Open
+                && !open.is_expired(entry.time_ms)
+                && follow_call(open, later).0 == Execution::Open
         })
     }
 
@@ -193,7 +184,7 @@ impl Recorder<'_> {
             if is_replaced_proxy(open, later) {
                 continue;
             }
-            let (mut execution, paths) = follow_call(open, entry.time_ms, later);
+            let (mut execution, paths) = follow_call(open, later);
             let completion = self.get_completion(open, entry.time_ms, later)?;
             if completion == Completion::Abandoned {
                 execution = Execution::Doubtful;

@@ -23,7 +23,7 @@ use crate::worktree::Worktree;
 /// A scan starts when notifications pause for this long, or are `MAX_DEBOUNCE_DELAY` old.
 const DEBOUNCE_DELAY: Duration = Duration::from_millis(20);
 const MAX_DEBOUNCE_DELAY: Duration = Duration::from_millis(500);
-/// How long a scan waits for a git command to finish.
+/// How long a scan waits for a git command to finish. It then records only what git has not written.
 const GIT_TIMEOUT: Duration = Duration::from_secs(30);
 const RESCAN_INTERVAL: Duration = Duration::from_secs(10);
 /// The time between full scans, as a multiple of their duration. Hooks wait while one runs.
@@ -373,7 +373,7 @@ fn get_required_delay(scan: &DiskState, repository: Option<&Repository>) -> Dura
         .changes
         .iter()
         .filter_map(|change| change.content.as_ref());
-    if !scan.changes.is_empty() && repository.is_some_and(Repository::is_busy) {
+    if scan.has_any_change() && repository.is_some_and(Repository::is_busy) {
         GIT_TIMEOUT
     } else if scan.has_tree_changes() || contents.any(|content| content.bytes.is_empty()) {
         SETTLE_DELAY

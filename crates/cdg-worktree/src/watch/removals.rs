@@ -1,7 +1,8 @@
-//! Keeps the watcher, and commands in other directories, from recording the first part of an `rm -rf` of the whole working directory.
+//! Recognizes the first part of an `rm -rf` of the whole working directory.
 //!
 //! That part equals a deliberate removal, so removals wait until the program that makes them has
-//! ended. A hook or a command in the directory records them at once.
+//! ended. Every scan applies [`has_running_remover`]. The watcher, and commands in other directories,
+//! can also wait for programs that keep no directory open, which [`RemovalTracker`] does.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -9,7 +10,6 @@ use std::time::{Duration, Instant};
 use super::SETTLE_DELAY;
 use crate::capture::disk_state::DiskState;
 use crate::clock::get_time_ms;
-use crate::disk::content::FileChange;
 use crate::disk::split_path;
 use crate::platform::{DirectoryReader, list_directory_readers};
 
@@ -22,8 +22,9 @@ const READER_IDLE_MS: u64 = 5_000;
 /// These remove files even while they are idle, as when they wait for a confirmation.
 const REMOVAL_PROGRAMS: [&str; 2] = ["rm", "find"];
 
-fn list_removals(scan: &DiskState) -> impl Iterator<Item = &FileChange> {
-    (scan.changes.iter()).filter(|change| change.content.is_none())
+fn list_removals(scan: &DiskState) -> impl Iterator<Item = &String> {
+    let removals = (scan.changes.iter()).filter(|change| change.content.is_none());
+    (removals.map(|change| &change.path)).chain(&scan.deferred_removals)
 }
 
 /// A move creates a file for each that it removes.
@@ -31,11 +32,24 @@ fn may_be_move(scan: &DiskState) -> bool {
     list_removals(scan).count() <= scan.get_creation_count()
 }
 
-fn may_be_removing(reader: &DirectoryReader, scan: &DiskState) -> bool {
-    scan.is_root_emptied()
-        || reader.is_suspended
-        || REMOVAL_PROGRAMS.contains(&reader.program.as_str())
+fn is_removal_program(reader: &DirectoryReader) -> bool {
+    REMOVAL_PROGRAMS.contains(&reader.program.as_str())
+}
+
+fn may_be_removing(reader: &DirectoryReader) -> bool {
+    reader.is_suspended
+        || is_removal_program(reader)
         || get_time_ms().abs_diff(reader.change_time_ms) < READER_IDLE_MS
+}
+
+/// Returns whether a process may be removing `root`, or has done so. Agents and editors keep the
+/// directory in which they work open, so they do not count.
+pub fn has_running_remover(root: &Path) -> bool {
+    let is_remover = |reader: &DirectoryReader| {
+        is_removal_program(reader) || (!reader.is_inside && may_be_removing(reader))
+    };
+    // In this order, a remover is either still running or has finished.
+    list_directory_readers(root).iter().any(is_remover) || !root.exists()
 }
 
 #[derive(Default)]
@@ -57,8 +71,7 @@ impl RemovalTracker {
             }
             return false;
         };
-        let is_directory_gone =
-            |change: &FileChange| !root.join(split_path(&change.path).0).exists();
+        let is_directory_gone = |path: &String| !root.join(split_path(path).0).exists();
         let delay = match list_removals(scan).any(is_directory_gone) {
             _ if may_be_move(scan) => Duration::ZERO,
             true if !scan.has_git_activity() => DIRECTORY_REMOVAL_DELAY,
@@ -85,7 +98,7 @@ impl RemovalTracker {
 
     /// Returns for how long scans have found the same removals as `scan`, if it has any.
     fn measure_stable_duration(&mut self, scan: &DiskState) -> Option<Duration> {
-        let paths = Vec::from_iter(list_removals(scan).map(|change| change.path.clone()));
+        let paths = Vec::from_iter(list_removals(scan).cloned());
         if paths.is_empty() {
             return None;
         }
@@ -101,7 +114,7 @@ impl RemovalTracker {
     fn has_remover(&self, root: &Path, scan: &DiskState) -> bool {
         list_directory_readers(root).iter().any(|reader| {
             !self.unrelated_process_ids.contains(&reader.process_id)
-                && may_be_removing(reader, scan)
+                && (scan.is_root_emptied() || may_be_removing(reader))
         })
     }
 }

@@ -414,7 +414,9 @@ impl Recorder<'_> {
         let dropped = (self.find_dropped_version(path)?)
             .map(|version| read_content(self.replica.get_document(), &version, path))
             .transpose()?;
-        let git_file = context.baseline_files.get(path);
+        // A program that regenerates a file restores what its own removal or truncation has published.
+        let is_regenerated = (facts.git_baseline).is_some_and(|git| is_regeneration(update, git));
+        let git_file = (context.baseline_files.get(path)).filter(|_| !is_regenerated);
         // `None` stands for an absent file.
         let git_contents = git_file
             .iter()
@@ -523,6 +525,20 @@ impl Recorder<'_> {
             decision.blocks = Some(blocks.collect());
         }
         Ok(decision)
+    }
+}
+
+/// Returns whether `update` creates a file in a possible rebuild, or only extends one in place.
+fn is_regeneration(update: &FileUpdate, git: &GitBaseline) -> bool {
+    match (&update.old, &update.new) {
+        (None, Some(_)) => git.may_be_rebuild,
+        (Some((old_path, old)), Some((path, new))) => {
+            old_path == path
+                && git.unreplaced_paths.contains(path)
+                && old.mode == new.mode
+                && new.bytes.starts_with(&old.bytes)
+        }
+        (_, None) => false,
     }
 }
 

@@ -1,0 +1,36 @@
+# Changes that a program has yet to finish
+
+Four bugs had one cause: a timeout turned "git is running", "the call is open" or "the file is being written" into its opposite. Hooks and
+commands also had other rules than the watcher. The options below were compared by reading, not measured.
+
+## Git
+
+| Option | Result |
+| --- | --- |
+| A longer timeout | Moves the bug. A suspend exceeds any timeout. |
+| Wait while `index.lock` exists | A crashed git, or `git commit` in an editor, stops all recording. |
+| Look for a git process in `/proc` | Misses one in another PID namespace, and cannot tell which repository it writes. |
+| **Ask whether the lock is open for writing** | Git keeps it open while it changes files. A read lease answers that across namespaces, and `lsof` where there are no leases. Without an answer, git counts as running. |
+
+Discarding the whole scan meanwhile would stop an agent's edits from being linked during a long download. So a scan postpones only what git can have
+made: removals, and files that were replaced since the lock was created. A snapshot that is taken meanwhile has the time of the lock, because labels
+accept only files that are newer than the previous snapshot.
+
+## `rm -rf`
+
+A hook cannot wait for removals to pause, as the watcher does, but it can see who has a directory open. Every scan now does that when it has a removal.
+Agents and editors may keep their own directory open, and would weaken the link of every removal, so a process that works inside the root counts only if it is
+`rm` or `find`. The watcher still waits for the others too. A remover that keeps no directory open, beside a hook, is not noticed.
+
+## Open calls
+
+The 15 minutes protected a person's edits from a killed agent's call. Links to a call have since become unknown until it completes, which does that without a timeout.
+
+## Regenerated files
+
+An emptied file that is still open waits without a limit. A log is not empty for long, and other open files keep the 5 s. A removal cannot wait
+for a later creation, so the gate lets a directory extend a file in place up to git's version, or create it again. Neither removes text.
+
+The first version accepted every creation while git's index was unchanged. `discard_reaches_new_follower removal` then failed: `git checkout-index -af`
+leaves the same evidence as `make`. A creation now counts only beside a watcher, which publishes a removal that nobody has decided to share.
+There, that plumbing command brings the file back for teammates too.
