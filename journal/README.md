@@ -105,6 +105,8 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Recording holds](holds.md)
 - [Discards that git does not label, and what git has saved](discards.md)
 - [What a hold protects, and for how long](hold-scope.md)
+- [Changes that a program has yet to finish](unfinished-changes.md)
+- [What a directory keeps when it enters or leaves a thread](thread-boundary.md)
 - [Keeping git's changes in their own checkout](owners-and-guests.md)
 - [A paused process must fail no other command](paused-processes.md)
 - [State for a repository, and asking git what a file is](repository-state.md)

@@ -53,6 +53,8 @@ pub enum Error {
     NoHomeDirectory,
     #[error("invalid project name {0:?}: it must not contain a slash")]
     InvalidProject(String),
+    #[error("branch {0:?} is reserved for a hold; pass the branch that a directory follows")]
+    HeldBranch(String),
     #[error("thread {0:?} does not exist or has no deltas")]
     EmptyThread(String),
     #[error(

@@ -13,6 +13,7 @@
 //!     location.json            where it was last seen
 //!     membership.json          its current thread
 //!     scan.lock, record.lock
+//!     hook-failures.log        of all its threads
 //!     queries/                 FIFOs on which the watcher answers hooks
 //!     threads/KEY/
 //!       membership.json        kept so that `cdg init` can return to this thread
@@ -450,7 +451,7 @@ impl Layout {
 
     /// A plain file, because a hook must be able to report that the database is unusable.
     pub(crate) fn get_failure_log_path(&self) -> PathBuf {
-        self.get_thread_directory().join("hook-failures.log")
+        self.state_directory.join("hook-failures.log")
     }
 
     /// Converts a file system path, which need not exist, to a path in the thread. The root

@@ -80,6 +80,7 @@ pub use editor::{EditorBuffer, HeldLines};
 pub use error::{Error, Result};
 pub use export::export_commit;
 pub use git_records::{find_last_commit, find_start_record, list_commit_records};
+pub use handover::resume_thread;
 pub use hold_status::{HoldStatus, ReplacementStatus};
 pub use layout::Layout;
 pub use locks::retry_after_revocation;

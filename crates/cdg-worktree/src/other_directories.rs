@@ -148,6 +148,22 @@ impl Layout {
         Ok(false)
     }
 
+    /// Returns whether one of `members` is on a later thread, and needs `thread` to hold a stale save of
+    /// a change that git lacks.
+    fn protects_uncommitted_change(thread: &LocalThread, members: &[ListedLayout]) -> Result<bool> {
+        for ListedLayout { layout, .. } in members {
+            if layout.get_root().exists()
+                && let Some(current) = layout.directory.load_layout(layout.get_state_directory())?
+                && Worktree::open(current)?
+                    .open_recorder()?
+                    .has_uncommitted_inheritance(thread.get_key())?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// As [`Self::prune_thread`], for a thread that the host has deleted and that is not idle yet. It also
     /// keeps it for an absent directory, which could not download it again.
     pub fn prune_deleted_thread(&self, thread: &LocalThread) -> Result<bool> {
@@ -166,11 +182,12 @@ impl Layout {
     }
 
     /// Deletes the local copy of `thread`. Returns `false`, and keeps it, if the cluster may lack
-    /// some of it, its store is open, a directory is on it, or a running turn or a recent stash began in it. An absent directory may only have moved, so
-    /// it keeps what [`Directory::restore_pruned_thread`] needs.
-    /// With `is_forced`, a thread that the host has deleted need not be acknowledged.
+    /// some of it, its store is open, a directory is on it, it protects an uncommitted change, or a running turn or a
+    /// recent stash began in it. An absent directory may only have moved, so it keeps what [`Directory::restore_pruned_thread`] needs.
+    /// With `is_forced`, a thread that the host has deleted need not be acknowledged, and protects nothing.
     pub fn prune_thread(&self, thread: &LocalThread, is_forced: bool) -> Result<bool> {
-        let is_needed = |store: &Store| match is_forced && thread.is_deleted() {
+        let is_discarded = is_forced && thread.is_deleted();
+        let is_needed = |store: &Store| match is_discarded {
             true => Ok(false),
             false => thread.has_unconfirmed_data(store),
         };
@@ -185,6 +202,7 @@ impl Layout {
         if is_needed(&thread.open_store()?)?
             || self.has_running_turn(thread)?
             || self.has_recent_stash(thread, &members)?
+            || (!is_discarded && Self::protects_uncommitted_change(thread, &members)?)
         {
             return Ok(false);
         }

@@ -15,6 +15,7 @@ use cdg_graph::Frontier;
 use rayon::prelude::*;
 
 use crate::capture::Capture;
+use crate::capture::markers::MarkerState;
 use crate::clock::get_time_ms;
 use crate::disk::index::IndexEntry;
 use crate::disk::write::WriteError;
@@ -95,7 +96,7 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
             previous_capture,
         )?;
     } else if !worktree.load_state()?.has_joined() {
-        join_at_commit(&mut worktree, &repository, MAIN_BRANCH)?;
+        join_at_commit(&mut worktree, &repository, MAIN_BRANCH, false)?;
     }
     if let Some(previous) = &mut previous {
         worktree.continue_conversations(previous)?;
@@ -120,6 +121,7 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     worktree.activate()?;
     if let Some(previous) = &mut previous {
         previous.open_recorder()?.withdraw_announcements(None)?;
+        worktree.inherit_notices(previous)?;
         previous.drop_index()?;
     }
     drop(lock);
@@ -244,27 +246,34 @@ fn import_commit(
     Ok(file_count)
 }
 
-/// Makes a checkout of the thread's first commit a guest on `branch`.
-fn join_at_commit(worktree: &mut Worktree, repository: &Repository, branch: &str) -> Result<()> {
+/// Returns the version of the thread that has the files of `commit`, which must be its first one.
+pub(crate) fn find_commit_base(worktree: &mut Worktree, commit: Option<&str>) -> Result<Frontier> {
+    match (commit, worktree.find_first_import()?) {
+        (None, _) => Ok(Frontier::default()),
+        (Some(actual), Some((import, expected))) if actual == expected => Ok(import.into()),
+        (Some(actual), import) => Err(Error::CommitMismatch {
+            expected: import.map_or("(none)".to_owned(), |(_, commit)| commit),
+            actual: actual.to_owned(),
+        }),
+    }
+}
+
+/// Makes a checkout of the thread's first commit follow `branch`.
+fn join_at_commit(
+    worktree: &mut Worktree,
+    repository: &Repository,
+    branch: &str,
+    is_owner: bool,
+) -> Result<()> {
     let commit = repository.resolve_commit("HEAD")?;
-    let base = match (&commit, worktree.find_first_import()?) {
-        (None, _) => Frontier::default(),
-        (Some(actual), Some((import, expected))) if *actual == expected => import.into(),
-        (Some(actual), import) => {
-            let expected = import.map_or("(none)".to_owned(), |(_, commit)| commit);
-            return Err(Error::CommitMismatch {
-                expected,
-                actual: actual.clone(),
-            });
-        }
-    };
+    let base = find_commit_base(worktree, commit.as_deref())?;
     let mut files = seed_checkout(worktree, None, repository, commit.as_deref(), None)?;
     let imported_files = worktree.get_document().list_files(&base)?.into_iter();
     let imported_paths = BTreeSet::from_iter(imported_files.map(|file| file.path));
     files.retain(|file| !imported_paths.contains(&*file.path));
     worktree.capture.save_unimported_files(&files)?;
     let mut recorder = worktree.open_recorder()?;
-    recorder.join_branch(branch, base, false)?;
+    recorder.join_branch(branch, base, is_owner)?;
     // Uncommitted changes may be the thread's own, from before the directory's state was deleted.
     recorder.verify_index()
 }
@@ -289,31 +298,73 @@ fn seed_checkout(
 /// Makes `root` a working directory of an existing thread. `root` is absent, empty, or a git
 /// checkout of the commit that the thread starts from. `download` fills the store. If it fails,
 /// the store keeps what it has received. The call can be repeated until [`Worktree::finish_setup`].
-/// Without `branch`, it follows the one on which the conversation has ended.
 pub fn clone_thread(
     root: &Path,
     thread: &str,
-    branch: Option<&str>,
+    branch: &str,
     download: impl Fn(&Store) -> Result<SyncReport>,
 ) -> Result<(Worktree, CheckoutReport)> {
-    parse_thread_name(thread)?;
     let root = resolve_path(root)?;
-    let repository = Repository::open(&root);
-    let select_branch = |thread: &LocalThread| match branch {
-        Some(branch) => Ok(branch.to_owned()),
-        None => crate::handover::find_conversation_branch(thread.open_store()?),
-    };
     if let Some(layout) = Layout::load(&root)?
         && layout.get_thread() == thread
-        && is_unfinished(&layout, &select_branch(layout.get_local_thread())?)
+        && is_unfinished(&layout, branch)
     {
-        let mut worktree = Worktree::open(layout)?;
-        worktree.sync_thread(download)?;
-        return activate_worktree(worktree);
+        return continue_setup(layout, download);
     }
-    check_unused_directory(&root, repository.is_some())?;
+    let (directory, local_thread, store) = download_thread(&root, thread, download)?;
+    let mut worktree = begin_joining(&directory, local_thread, branch, store)?;
+    worktree.join_existing_branch(branch, false)?;
+    activate_worktree(worktree)
+}
+
+/// Repeats the last steps of an interrupted command, which has already activated `layout`.
+pub(crate) fn continue_setup(
+    layout: Layout,
+    download: impl Fn(&Store) -> Result<SyncReport>,
+) -> Result<(Worktree, CheckoutReport)> {
+    let mut worktree = Worktree::open(layout)?;
+    worktree.sync_thread(download)?;
+    activate_worktree(worktree)
+}
+
+/// Creates the state with which `directory` joins `thread` on `branch`. It replaces the state that an
+/// interrupted command has prepared, and never activated, for another branch.
+pub(crate) fn begin_joining(
+    directory: &Directory,
+    thread: LocalThread,
+    branch: &str,
+    store: Store,
+) -> Result<Worktree> {
+    if let Some(layout) = find_prepared_layout(directory, &thread)?
+        && layout.get_first_branch() != branch
+    {
+        let path = layout.get_thread_directory();
+        fs::remove_dir_all(&path).add_context("remove", &path)?;
+    }
+    let worktree = Worktree::from_store(directory.join_thread(thread, branch, None)?, store)?;
+    begin_setup(worktree.get_layout())?;
+    Ok(worktree)
+}
+
+/// Returns the state of `directory` for `thread`, if the command that creates it has not succeeded.
+pub(crate) fn find_prepared_layout(
+    directory: &Directory,
+    thread: &LocalThread,
+) -> Result<Option<Layout>> {
+    let path = (directory.get_state_directory().join("threads")).join(thread.get_key());
+    Ok((directory.load_layout(&path)?).filter(|layout| get_setup_marker_path(layout).exists()))
+}
+
+/// Downloads `thread` into the repository of `root`, which must not be a working directory yet.
+pub(crate) fn download_thread(
+    root: &Path,
+    thread: &str,
+    download: impl Fn(&Store) -> Result<SyncReport>,
+) -> Result<(Directory, LocalThread, Store)> {
+    parse_thread_name(thread)?;
+    check_unused_directory(root, Repository::open(root).is_some())?;
     let is_new_directory = !root.exists();
-    let directory = Directory::prepare(&root)?;
+    let directory = Directory::prepare(root)?;
     let known = LocalThread::find(&directory.repository_directory, thread)?
         .map(|known| known.claim_name(|store| download(store).map(drop)));
     let local_thread = match known
@@ -329,7 +380,7 @@ pub fn clone_thread(
     if !is_unreachable && store.get_counts()?.delta_count == 0 {
         // The first error is the one to report.
         fs::remove_dir_all(if is_new_directory {
-            root
+            root.to_owned()
         } else {
             local_thread.get_directory()
         })
@@ -337,17 +388,7 @@ pub fn clone_thread(
         return result.and(Err(Error::EmptyThread(thread.to_owned())));
     }
     result?;
-    let branch = &select_branch(&local_thread)?;
-    let mut worktree =
-        Worktree::from_store(directory.join_thread(local_thread, branch, None)?, store)?;
-    begin_setup(worktree.get_layout())?;
-    match &repository {
-        Some(repository) => join_at_commit(&mut worktree, repository, branch)?,
-        None => worktree
-            .open_recorder()?
-            .join_branch(branch, Frontier::default(), false)?,
-    }
-    activate_worktree(worktree)
+    Ok((directory, local_thread, store))
 }
 
 /// Forks `branch` from `version` and checks it out in `root`, which then shares `parent`'s store.
@@ -407,12 +448,7 @@ pub fn fork_worktree(
 fn find_unfinished_fork(root: &Path, thread: &LocalThread, branch: &str) -> Option<Layout> {
     // The check that `root` is unused reports these errors.
     let directory = Directory::find(root).ok()??;
-    let path = directory
-        .get_state_directory()
-        .join("threads")
-        .join(thread.get_key());
-    directory
-        .load_layout(&path)
+    find_prepared_layout(&directory, thread)
         .ok()?
         .filter(|layout| layout.get_local_thread() == thread && is_unfinished(layout, branch))
 }
@@ -434,7 +470,7 @@ fn begin_setup(layout: &Layout) -> Result<()> {
     write_json_file(&get_setup_marker_path(layout), &true)
 }
 
-fn is_unfinished(layout: &Layout, branch: &str) -> bool {
+pub(crate) fn is_unfinished(layout: &Layout, branch: &str) -> bool {
     layout.get_first_branch() == branch && get_setup_marker_path(layout).exists()
 }
 
@@ -445,6 +481,47 @@ impl Worktree {
         fs::remove_file(&path).add_context("remove", &path)
     }
 
+    /// Starts following `branch` in a directory that is empty, or a checkout of the thread's first commit.
+    pub(crate) fn join_existing_branch(&mut self, branch: &str, is_owner: bool) -> Result<()> {
+        match Repository::open(self.get_layout().get_root()) {
+            Some(repository) => join_at_commit(self, &repository, branch, is_owner),
+            None => (self.open_recorder()?).join_branch(branch, Frontier::default(), is_owner),
+        }
+    }
+
+    /// Lists the files that have a conflict, and do not show it between markers.
+    pub(crate) fn list_unmarked_conflicts(&mut self) -> Result<Vec<String>> {
+        let (files, mut paths) = (self.capture.load_marked_files()?.0, Vec::new());
+        for path in self.list_conflicted_paths()? {
+            let state =
+                (files.get(&path)).map(|file| self.capture.inspect_markers(&path, &file.text));
+            if state
+                .transpose()?
+                .is_none_or(|state| state == MarkerState::Absent)
+            {
+                paths.push(path);
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Keeps listing what needs the user's attention in the directory's `previous` thread.
+    fn inherit_notices(&self, previous: &mut Worktree) -> Result<()> {
+        self.capture.inherit_warnings(&previous.capture)?;
+        let thread = previous.get_layout().get_thread().to_owned();
+        let messages = match previous.list_unmarked_conflicts() {
+            Ok(paths) => Vec::from_iter(paths.iter().map(|path| {
+                format!("{path} had an unresolved conflict when this directory left thread {thread}, so it may mix both sides")
+            })),
+            Err(error) => vec![format!(
+                "cannot list the conflicts of thread {thread}: {}",
+                error.format_chain()
+            )],
+        };
+        (messages.iter())
+            .try_for_each(|message| self.capture.get_database().add_warning(message, 1))
+    }
+
     /// Without the recorder's state, a later command would have to guess the branch and the base.
     fn activate(&self) -> Result<()> {
         self.get_store().flush()?;
@@ -452,7 +529,7 @@ impl Worktree {
     }
 }
 
-fn activate_worktree(mut worktree: Worktree) -> Result<(Worktree, CheckoutReport)> {
+pub(crate) fn activate_worktree(mut worktree: Worktree) -> Result<(Worktree, CheckoutReport)> {
     worktree.activate()?;
     worktree.is_checkout_requested = true;
     let report = worktree.update_files()?;

@@ -7,7 +7,6 @@ that branch. With --control, a later prompt makes the author's last edit.
 
 # /// cases
 # default.duration_s = 3
-# default.failure = 'got ..resumed_author_text.: False, .author_keeps_line.: False'
 # ///
 
 from support.case import IS_CONTROL, run_comparison

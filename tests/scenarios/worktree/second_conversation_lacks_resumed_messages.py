@@ -4,7 +4,7 @@ The user clears the first conversation after one question. --control omits `cdg 
 """
 
 # /// cases
-# default = { duration_s = 5, failure = 'got \[True, False\]' }
+# default = { duration_s = 5 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

@@ -15,12 +15,14 @@ use crate::agents::{Agent, ProjectSource};
 use crate::digest::compute_digest;
 use crate::error::{Error, IoContext, Result};
 use crate::git::Repository;
+use crate::handover::has_uncommitted_handover;
 use crate::hooks::failures::log_error;
 use crate::json::{read_json_file, write_json_file};
 use crate::layout::{Layout, LeaseKind, acquire_setup_lease, get_repository_directory};
 use crate::locks::{LOCK_TIMEOUT, Lease, SETUP_TIMEOUT, run_with_timeout};
 use crate::setup::init_worktree;
 use crate::state_files::{generate_id, list_names};
+use crate::worktree::Worktree;
 
 /// A conversation in the middle of a turn has ended, without a hook, after this long.
 const MAX_TURN_SILENCE: Duration = Duration::from_secs(2 * 60 * 60);
@@ -190,6 +192,10 @@ fn join_conversation(
         _ => None,
     };
     let (layout, mut phase) = match find_conversation(root, &name)? {
+        Some((layout, phase)) if context.is_prompt() && layout.get_local_thread().is_deleted() => (
+            start_conversation(context, layout.get_root(), &name, settings)?,
+            phase,
+        ),
         Some(found) => found,
         None if new_phase == Some(Phase::InTurn) => (
             start_conversation(context, root, &name, settings)?,
@@ -295,7 +301,12 @@ fn start_conversation(
 
 /// Returns whether the current thread has had conversations, and all of them are over. So the first
 /// conversation after `cdg init` or `cdg clone` uses that thread, and a fork never leaves its own.
+/// A checkout always leaves a deleted thread. It stays in any other while it has work to finish there.
 fn needs_new_thread(layout: &Layout) -> Result<bool> {
+    let repository = Repository::open(layout.get_root());
+    if layout.get_local_thread().is_deleted() {
+        return Ok(repository.is_some());
+    }
     let (directory, mut is_used) = (get_conversation_directory(layout), false);
     for name in list_names(&directory)?
         .iter()
@@ -320,7 +331,24 @@ fn needs_new_thread(layout: &Layout) -> Result<bool> {
             .into_iter()
             .all(|kind| layout.acquire_lease(kind).is_ok())
     };
-    Ok(is_used
-        && Repository::open(layout.get_root()).is_some()
-        && run_with_timeout(RECORDER_TIMEOUT, is_recorder_free))
+    let Some(repository) = repository.filter(|_| is_used) else {
+        return Ok(false);
+    };
+    // Damage is no reason to stay, and `init_worktree` reports it.
+    Ok(run_with_timeout(RECORDER_TIMEOUT, is_recorder_free)
+        && !has_unfinished_work(layout, &repository).unwrap_or(false))
+}
+
+/// Returns whether the checkout has a conflict that only its thread can resolve, or continues a teammate's work.
+fn has_unfinished_work(layout: &Layout, repository: &Repository) -> Result<bool> {
+    if has_uncommitted_handover(layout, repository)? {
+        return Ok(true);
+    }
+    let mut worktree = Worktree::open(layout.clone())?;
+    if worktree.list_unmarked_conflicts()?.is_empty() {
+        return Ok(false);
+    }
+    // An unrecorded edit may have resolved them.
+    worktree.record_changes()?;
+    Ok(!worktree.list_unmarked_conflicts()?.is_empty())
 }

@@ -297,6 +297,14 @@ impl Capture {
             .collect())
     }
 
+    /// Takes over the warnings of the directory's `previous` thread.
+    pub(crate) fn inherit_warnings(&self, previous: &Capture) -> Result<()> {
+        for (message, count) in previous.database.list_warnings()? {
+            self.database.add_warning(&message, count)?;
+        }
+        previous.database.clear_warnings()
+    }
+
     pub fn clear_warnings(&self) -> Result<()> {
         clear_failures(&self.layout)?;
         self.database.clear_warnings()

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use super::masking::mask_credentials;
 use crate::agents::Agent;
@@ -15,8 +15,8 @@ const MAX_LINE_LENGTH: usize = 500;
 const UNLOGGED_FAILURE: &str = "a hook failed and could not log why; the disk may have been full";
 
 /// An empty file, which a full disk usually still accepts.
-fn get_marker_path(layout: &Layout) -> PathBuf {
-    layout.get_failure_log_path().with_extension("unlogged")
+fn get_marker_path(log_path: &Path) -> PathBuf {
+    log_path.with_extension("unlogged")
 }
 
 /// Logs `error` for `cdg status`, or returns it if that is impossible.
@@ -36,18 +36,31 @@ pub fn log_failure(layout: &Layout, message: &str) -> io::Result<()> {
         }
         file.sync_all()
     };
-    append_line().or_else(|_| File::create(get_marker_path(layout)).map(drop))
+    append_line()
+        .or_else(|_| File::create(get_marker_path(&layout.get_failure_log_path())).map(drop))
+}
+
+/// Lists the directory's log, and the one that releases up to 0.4 kept for its current thread.
+fn list_log_paths(layout: &Layout) -> [PathBuf; 2] {
+    [
+        layout.get_thread_directory().join("hook-failures.log"),
+        layout.get_failure_log_path(),
+    ]
 }
 
 pub fn list_failures(layout: &Layout) -> Vec<String> {
-    let log = fs::read(layout.get_failure_log_path()).unwrap_or_default();
-    let marker = get_marker_path(layout).exists().then_some(UNLOGGED_FAILURE);
-    let log = String::from_utf8_lossy(&log);
-    log.lines().chain(marker).map(str::to_owned).collect()
+    let mut failures = Vec::new();
+    for path in list_log_paths(layout) {
+        let log = fs::read(&path).unwrap_or_default();
+        failures.extend(String::from_utf8_lossy(&log).lines().map(str::to_owned));
+        failures.extend((get_marker_path(&path).exists()).then(|| UNLOGGED_FAILURE.to_owned()));
+    }
+    failures
 }
 
 pub fn clear_failures(layout: &Layout) -> Result<()> {
-    let paths = [layout.get_failure_log_path(), get_marker_path(layout)];
-    let mut existing = paths.iter().filter(|path| path.exists());
-    existing.try_for_each(|path| fs::remove_file(path).add_context("remove", path))
+    let paths =
+        (list_log_paths(layout).into_iter()).flat_map(|path| [get_marker_path(&path), path]);
+    let mut existing = paths.filter(|path| path.exists());
+    existing.try_for_each(|path| fs::remove_file(&path).add_context("remove", &path))
 }

@@ -3,6 +3,7 @@
 //! An editor's buffer outlives `cdg init`, whereas the new thread imports the files without their
 //! history. So that thread lists, for each path, the earlier threads that have received a change of it.
 //! The gate reads those histories from their own stores, which redactions reach, until they are pruned.
+//! That waits until git's `HEAD` has each of those files.
 //!
 //! The gate also decides the first scan. A file that equals the previous thread's published version
 //! undoes nothing there, because the gate of that thread has already accepted it.
@@ -78,6 +79,27 @@ impl Recorder<'_> {
                 });
         }
         Ok(files)
+    }
+
+    /// Returns whether the thread with `key` protects a file of this one that git's `HEAD` lacks.
+    pub fn has_uncommitted_inheritance(&mut self, key: &str) -> Result<bool> {
+        let mut files = self.list_earlier_files()?;
+        files.retain(|_, earlier| earlier.iter().any(|file| file.thread_key == key));
+        let Some(repository) = self.capture.get_checkout().filter(|_| !files.is_empty()) else {
+            return Ok(false);
+        };
+        let Some(commit) = repository.resolve_commit("HEAD")? else {
+            return Ok(true);
+        };
+        let mut committed = repository.read_paths(&commit, &files.keys().cloned().collect())?;
+        for path in files.keys() {
+            let recorded =
+                read_content(self.replica.get_document(), self.state.get_base(path), path)?;
+            if recorded != committed.remove(path).flatten() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Protects `files`, which the thread with the layout `previous` has listed.

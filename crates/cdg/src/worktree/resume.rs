@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use cdg_client::sync::Until;
 use cdg_worktree::agents::Agent;
-use cdg_worktree::clone_thread;
 use cdg_worktree::hooks::{find_program_path, install_hooks};
+use cdg_worktree::resume_thread;
 use serde_json::json;
 
 use super::output::{FormatArguments, print_warning};
@@ -45,9 +45,9 @@ pub fn run_resume(arguments: ResumeArguments) -> Result<()> {
             .start_transfer(store, false)?
             .wait_until(Until::Complete)
     };
-    // Until the setup is finished, the command can be repeated, as with another branch name.
-    let (mut worktree, report) = clone_thread(&directory, thread, from.as_deref(), run_transfer)?;
-    let from = worktree.get_branch().to_owned();
+    // Until the setup is finished, the command can be repeated.
+    let branches = [from.as_deref(), arguments.branch.as_deref()];
+    let (mut worktree, report, from) = resume_thread(&directory, thread, branches, run_transfer)?;
     let (root, program) = (
         worktree.get_layout().get_root().to_owned(),
         find_program_path()?,
@@ -62,15 +62,7 @@ pub fn run_resume(arguments: ResumeArguments) -> Result<()> {
             ));
         }
     }
-    let default_branch = || {
-        format!(
-            "{}-{:06x}",
-            cdg_client::get_default_author(),
-            rand::random::<u32>() >> 8
-        )
-    };
-    let branch = arguments.branch.clone().unwrap_or_else(default_branch);
-    worktree.start_handover(&branch)?;
+    let branch = worktree.get_branch().to_owned();
     worktree.save_snapshots()?;
     worktree.finish_setup()?;
     let result = json!({

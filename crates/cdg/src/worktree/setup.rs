@@ -133,12 +133,8 @@ pub fn run_clone(arguments: CloneArguments) -> Result<()> {
             .insert(arguments.transfer.start_transfer(store, false)?)
             .wait_until(Until::Files)
     };
-    let (mut worktree, report) = clone_thread(
-        &directory,
-        &arguments.thread,
-        Some(&arguments.branch),
-        download,
-    )?;
+    let (mut worktree, report) =
+        clone_thread(&directory, &arguments.thread, &arguments.branch, download)?;
     // The files are still in memory, and the stored result serves the first `cdg status`.
     worktree.list_conflicted_paths()?;
     // Transcripts have been arriving while the files were written.

@@ -19,6 +19,7 @@ use super::holds::describe_replacements;
 use super::output::{FormatArguments, Printer, Style, format_count};
 
 const MAX_SECTION_LENGTH: usize = 20;
+const DELETION_NOTICE: &str = "The cluster has deleted this thread, so no change can be uploaded (use `cdg init --thread` in a git checkout to start another)";
 const UNSYNCED_TITLE: &str = "Other threads that are not uploaded (use `cdg sync`)";
 const SETUP_TITLE: &str = "Set-up warnings";
 
@@ -36,6 +37,8 @@ struct Status {
     thread: String,
     #[serde(skip)]
     rename_notice: Option<String>,
+    #[serde(skip)]
+    is_deleted: bool,
     #[serde(flatten)]
     branch: BranchStatus,
     version: Frontier,
@@ -117,6 +120,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
     let status = Status {
         thread: layout.get_thread().to_owned(),
         rename_notice: super::sync::format_rename_notice(layout.get_local_thread()),
+        is_deleted: layout.get_local_thread().is_deleted(),
         branch: worktree.get_branch_status()?,
         version,
         store: layout.get_store_directory().display().to_string(),
@@ -179,6 +183,7 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
         .iter()
         .map(ToString::to_string)
         .chain(status.rename_notice.clone())
+        .chain(status.is_deleted.then(|| DELETION_NOTICE.to_owned()))
     {
         printer.print_styled(Style::Yellow, notice)?;
     }

@@ -435,7 +435,9 @@ fn describe_deleted_thread(thread: &LocalThread) -> Result<String> {
         true => {
             "may have changes that the host never had; `cdg sync --prune --force` discards it once it is unused"
         }
-        false => "stays while a directory, a process, a running turn or a recent stash uses it",
+        false => {
+            "stays while a directory, a process, a running turn, a recent stash or an uncommitted merge uses it"
+        }
     };
     Ok(format!(
         "it was deleted on the host, and the local copy {reason}"

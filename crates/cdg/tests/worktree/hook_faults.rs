@@ -89,7 +89,7 @@ fn damage_to_the_only_copy_of_an_event_is_reported() {
 #[test]
 fn a_failure_that_cannot_be_logged_is_reported() {
     let checkout = Checkout::create_thread();
-    let log_path = find_state_file(&checkout, "capture.sqlite").with_file_name("hook-failures.log");
+    let log_path = find_state_file(&checkout, "location.json").with_file_name("hook-failures.log");
     fs::create_dir(&log_path).unwrap();
     checkout.run_hook("claude", b"{");
     assert!(checkout.run_cdg("status").contains("could not log why"));
