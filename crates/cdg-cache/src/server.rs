@@ -23,6 +23,13 @@ use crate::config::CacheConfig;
 use crate::metrics::CacheMetrics;
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Closes the connection of a machine that has disappeared, after 30 s.
+const KEEPALIVE: socket2::TcpKeepalive = socket2::TcpKeepalive::new()
+    .with_time(Duration::from_secs(15))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(3);
+#[cfg(target_os = "linux")]
+const MAX_SILENCE_DURATION: Duration = Duration::from_secs(30);
 /// The time to read one frame's body, or to write one batch.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -224,6 +231,10 @@ async fn exchange_greetings(endpoint: Endpoint) -> io::Result<TcpStream> {
         Endpoint::Peer(address) => (TcpStream::connect(address).await?, false),
     };
     stream.set_nodelay(true)?;
+    socket2::SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    // Keepalive probes are sent only while no data is unacknowledged.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(MAX_SILENCE_DURATION))?;
     if is_client {
         expect_bytes(&mut stream, CACHE_GREETING).await?;
         stream.write_all(CACHE_GREETING_REPLY).await?;

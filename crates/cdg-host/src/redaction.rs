@@ -4,11 +4,14 @@
 //! read applies them, and a rewrite applies them to the stored entries in bounded steps. A range
 //! whose delta is not in the log yet stays pending until that delta arrives.
 
+use std::sync::Arc;
+
 use cdg_delta::TextRange;
 use cdg_delta::limits::TARGET_CHUNK_BYTES;
 use cdg_graph::{ActorId, DeltaId};
 use cdg_wire::{DeltaRange, ShardId};
 
+use super::archive::RecallBudget;
 use super::archive::pointer::find_object_number;
 use super::archive::recall::Recalls;
 use super::entry::{ENTRY_OVERHEAD_BYTES, Entry};
@@ -52,9 +55,10 @@ pub(crate) fn rewrite_entries(
     writer: &mut LogWriter,
     locator: &Locator,
     max_bytes: usize,
+    budget: Arc<RecallBudget>,
 ) -> Result<Vec<DeltaRange>, ReadError> {
     let (mut entries, mut byte_count) = (Vec::new(), 0);
-    let recalls = &mut Recalls::read(log)?;
+    let recalls = &mut Recalls::read(log, budget)?;
     log.find_entries(locator, |log, entry| {
         byte_count += rewrite_entry(log, writer, recalls, entry.clone())? + ENTRY_OVERHEAD_BYTES;
         entries.push(entry);

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use cdg_delta::Chunk;
 use cdg_wire::{Restoration, ThreadName, write_ranges};
 
+use super::archive::recall_budget::RecallReservation;
 use super::entry::{Content, Entry, ItemNumber};
 use super::items::{ItemState, write_item_erasure};
 use super::keys::{ThreadKey, build_piece_key};
@@ -22,6 +23,7 @@ pub(super) struct LogWriter {
     pub batches: VecDeque<WriteBatch>,
     /// Whether the writes move chunks to or from an object, which outdates the cached entries.
     pub has_moved_chunks: bool,
+    pub reservations: Vec<RecallReservation>,
 }
 
 impl LogWriter {
@@ -33,6 +35,7 @@ impl LogWriter {
             next_number: first_number,
             batches: VecDeque::new(),
             has_moved_chunks: false,
+            reservations: Vec::new(),
         }
     }
 

@@ -655,6 +655,10 @@ impl Engine {
             DiskHeadroom::Ample
         };
         self.host.set_disk_headroom(headroom);
+        (self.host.get_recall_budget()).set_headroom_bytes(match shards.is_empty() {
+            true => storage.get_headroom_bytes(),
+            false => 0,
+        });
         self.host.set_shards_without_space(shards);
         self.host.set_upload_refusal(
             (level >= SpaceLevel::Low).then_some("the disk of a node has reached its reserve"),

@@ -218,6 +218,14 @@ impl Node {
         self.engine.host.commit_object(thread, object, on_commit)
     }
 
+    /// Returns `None` while the disk has ample space for what redactions copy back from the bucket. Otherwise returns
+    /// whether they have asked for space since the last such call.
+    pub fn take_recall_pressure(&self) -> Option<bool> {
+        let budget = self.engine.host.get_recall_budget();
+        (budget.is_limited_by_disk() || !self.engine.store.storage.has_space_for_copy())
+            .then(|| budget.take_requests())
+    }
+
     /// See [`cdg_host::Host::set_lost_objects`].
     pub fn set_lost_objects(&mut self, shard: ShardId, objects: cdg_host::archive::LostObjects) {
         if self.is_running() {

@@ -4,7 +4,7 @@
 """
 
 # /// cases
-# default = { duration_s = 20, failure = 'got ..archived.: False' }
+# default = { duration_s = 20 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison, wait_until

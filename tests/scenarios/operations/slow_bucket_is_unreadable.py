@@ -6,8 +6,8 @@ The bucket never pauses a transfer. --control has 24 Mbit/s for the one client, 
 """
 
 # /// cases
-# many_readers = { duration_s = 100, failure = 'got .*the bucket does not answer' }
-# one_reader = { duration_s = 80, failure = 'got .*the bucket does not answer' }
+# many_readers = { duration_s = 100 }
+# one_reader = { duration_s = 80 }
 # ///
 
 import sys

@@ -5,7 +5,7 @@ first prompt of each has the secret. In the control only one thread has it.
 """
 
 # /// cases
-# default = { duration_s = 150, failure = 'got ..upload in another project.: False' }
+# default = { duration_s = 150 }
 # ///
 
 import shutil
@@ -62,10 +62,19 @@ def compute_results():
 
     cluster.run_command("redact", "--store", ROOT / "redactor", "--text", SECRET, "--no-wait")
     time.sleep(3)
-    wait_until(lambda: sum_metric(cluster, "cdg_pending_erasures") == 0, 60, 1)
+    free_mib = []
+
+    def is_erased():
+        free_mib.append(min(list_free_mib()))
+        return sum_metric(cluster, "cdg_pending_erasures") == 0
+
+    has_finished = wait_until(is_erased, 300, 0.5)
+    print("least free MiB:", min(free_mib))
     print("free MiB after:", list_free_mib())
     deletion = cluster.run_command("threads", "delete", "web/0", "--yes", check=False)
     actual = {
+        "free space": min(free_mib) > 0,
+        "erasure": has_finished,
         "upload in another project": upload_messages(cluster, "shop/task", ["Hello"], 15_000),
         "deletion": deletion.returncode == 0,
     }

@@ -9,8 +9,8 @@ In the control the bucket answers.
 """
 
 # /// cases
-# default = { duration_s = 50, failure = 'got .served' }
-# imported = { duration_s = 45, failure = 'got .served' }
+# default = { duration_s = 50 }
+# imported = { duration_s = 45 }
 # ///
 
 import sys

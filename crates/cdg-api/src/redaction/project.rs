@@ -13,7 +13,7 @@ use cdg_delta::BlobId;
 use cdg_host::FingerprintSet;
 use cdg_server::admin::AdminClient;
 use cdg_server::redaction::{
-    Search, ThreadReport, erase_blob_matches, search_blobs, search_project,
+    Search, ThreadReport, erase_blob_matches, poll_project_search, search_blobs, search_project,
 };
 use cdg_wire::{FINGERPRINT_TEXT_BYTES, ThreadName, Version};
 use cdg_worktree::Layout;
@@ -109,8 +109,8 @@ impl Redactor<'_> {
         let name: ThreadName = store.get_thread().parse()?;
         let (text, mut client) = (text.clone(), self.connect_client()?);
         let (deadline, mut is_incomplete) = (Instant::now() + REPLACEMENT_SEARCH_TIMEOUT, false);
-        let mut receive_report = |report: ThreadReport| {
-            if !report.reused_blob_ranges.is_empty() {
+        let mut receive_report = |report: Option<ThreadReport>| {
+            if let Some(report) = report.filter(|report| !report.reused_blob_ranges.is_empty()) {
                 self.reused_blob_ranges.extend(&report.reused_blob_ranges);
                 self.report.add_thread(report);
             }
@@ -123,7 +123,7 @@ impl Redactor<'_> {
         for part in split_text(&text) {
             let search = Search::new(name.get_project(), part, true);
             let skipped_threads = std::slice::from_ref(&name);
-            search_project(
+            poll_project_search(
                 &mut client,
                 &search,
                 skipped_threads,

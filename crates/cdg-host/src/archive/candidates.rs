@@ -42,11 +42,13 @@ pub struct IdlePage {
 
 impl IdlePage {
     /// Examines the threads that sort after `after`, and whose last upload was at or before `max_activity_ms`.
+    /// With `includes_redacted`, also those with a redaction, which may have recalled their objects.
     pub fn read(
         reader: &mut dyn ShardReader,
         shard: ShardId,
         after: &str,
         max_activity_ms: u64,
+        includes_redacted: bool,
         min_object_bytes: usize,
     ) -> Result<Self, ReadError> {
         let identity = Identity {
@@ -56,8 +58,9 @@ impl IdlePage {
         let (threads, next_after) = list_threads(reader, shard, &identity, "", after)?;
         let mut idle_threads = Vec::new();
         for thread in threads {
-            if thread.last_activity_ms > max_activity_ms
-                || thread.byte_count < min_object_bytes as u64
+            if thread.byte_count < min_object_bytes as u64
+                || (thread.last_activity_ms > max_activity_ms
+                    && !(includes_redacted && has_redaction(reader, shard, &thread.name)?))
             {
                 continue;
             }
@@ -84,6 +87,20 @@ impl IdlePage {
             next_after,
         })
     }
+}
+
+fn has_redaction(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+    thread: &ThreadName,
+) -> Result<bool, ReadError> {
+    let [start, end] = [0, u64::MAX].map(|offset| ThreadKey::Redaction.build(thread, offset));
+    let mut has_key = false;
+    reader.scan(shard, &start, &end, &mut |_, _| {
+        has_key = true;
+        false
+    })?;
+    Ok(has_key)
 }
 
 /// A log range as it was read.

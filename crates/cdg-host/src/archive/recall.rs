@@ -4,10 +4,13 @@
 //! Invariant: a range of a redaction stays pending until no pointer overlaps its entry. So the next host
 //! finishes an interrupted recall.
 
+use std::sync::Arc;
+
 use cdg_delta::DecodeError;
 
 use super::pointer::{ObjectPointer, find_object_number};
 use super::reads::list_pointers;
+use super::recall_budget::RecallBudget;
 use super::refill::{delete_entry_records, scan_object_entries};
 use crate::entry::{Content, Entry};
 use crate::keys::build_pointer_key;
@@ -17,13 +20,15 @@ use crate::store::{ReadError, WriteBatch};
 
 /// The recalls of one step of a redaction.
 pub(crate) struct Recalls {
+    budget: Arc<RecallBudget>,
     remaining: Vec<ObjectPointer>,
     recalled_numbers: Vec<u32>,
 }
 
 impl Recalls {
-    pub fn read(log: &mut LogReader<'_>) -> Result<Self, ReadError> {
+    pub fn read(log: &mut LogReader<'_>, budget: Arc<RecallBudget>) -> Result<Self, ReadError> {
         Ok(Self {
+            budget,
             remaining: list_pointers(log.reader, log.shard, &log.name)?,
             recalled_numbers: Vec::new(),
         })
@@ -40,6 +45,7 @@ impl Recalls {
         let overlaps =
             |pointer: &mut ObjectPointer| pointer.overlaps(entry.start.offset..entry.end.offset);
         for pointer in self.remaining.extract_if(.., overlaps) {
+            (writer.reservations).push(self.budget.reserve_bytes(pointer.byte_count)?);
             recall_object(log, writer, &pointer)?;
             self.recalled_numbers.push(pointer.get_number());
             byte_count += pointer.byte_count;

@@ -150,6 +150,10 @@ impl Host {
         self.context.admission.set_disk_headroom(headroom);
     }
 
+    pub fn get_recall_budget(&self) -> &crate::archive::RecallBudget {
+        &self.shard_host.recall_budget
+    }
+
     /// Sets the addresses of the other healthy members of the cluster.
     pub fn set_members(&mut self, addresses: Vec<String>) {
         self.distributor.set_members(addresses);

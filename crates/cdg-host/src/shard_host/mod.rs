@@ -48,7 +48,7 @@ pub(crate) use self::thread_table::ThreadTable;
 use self::upload_state::StepEvent;
 pub(crate) use self::upload_state::UploadStep;
 use self::validations::RemoteValidations;
-use crate::archive::LostObjects;
+use crate::archive::{LostObjects, RecallBudget};
 use crate::context::Context;
 use crate::jobs::JobClass;
 use crate::log_reader::LogReader;
@@ -59,6 +59,7 @@ pub(crate) struct ShardHost {
     pub threads: ThreadTable,
     /// The size of the entries that each user has added since the node started.
     pub uploaded_bytes: FxHashMap<Arc<str>, u64>,
+    pub recall_budget: Arc<RecallBudget>,
     sessions: FxHashMap<ConnectionId, Session>,
     /// The proposed deletions of each shard, in order. The applied state does not show them.
     deleted_threads: BTreeMap<ShardId, VecDeque<ThreadName>>,

@@ -84,6 +84,7 @@ impl ShardHost {
             ThreadJobOutput::Rewritten(PendingRewrite {
                 batches,
                 has_moved_chunks: writer.has_moved_chunks,
+                _reservations: writer.reservations,
                 outcome: create_outcome(result),
             })
         });
@@ -175,12 +176,15 @@ impl ShardHost {
             thread.index.create_locator(targets),
             thread.index.committed.offset,
         );
-        let max_bytes = context.config.rewrite_step_bytes;
+        let (max_bytes, budget) = (
+            context.config.rewrite_step_bytes,
+            self.recall_budget.clone(),
+        );
         self.start_rewrite(
             context,
             id,
             JobClass::Large,
-            move |log, writer| Ok(rewrite_entries(log, writer, &locator, max_bytes)?),
+            move |log, writer| Ok(rewrite_entries(log, writer, &locator, max_bytes, budget)?),
             move |rewritten_ranges| RewriteOutcome::Redaction {
                 end_offset,
                 rewritten_ranges,

@@ -13,6 +13,7 @@ use super::negotiation::Negotiation;
 use super::upload_state::StepEvent;
 use crate::admission::Grant;
 use crate::archive::StoredObject;
+use crate::archive::recall_budget::RecallReservation;
 use crate::audit::AuditedWriters;
 use crate::catalog::CatalogRecord;
 use crate::entry::Entry;
@@ -237,6 +238,7 @@ pub(crate) struct PendingRewrite {
     pub(super) batches: VecDeque<WriteBatch>,
     /// See [`crate::rewrite::LogWriter::has_moved_chunks`].
     pub(super) has_moved_chunks: bool,
+    pub(super) _reservations: Vec<RecallReservation>,
     pub(super) outcome: RewriteOutcome,
 }
 

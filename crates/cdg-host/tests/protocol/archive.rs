@@ -73,7 +73,7 @@ fn commit_object(world: &mut World, object: StoredObject) -> bool {
 
 fn list_gaps(world: &World) -> Vec<Range<u64>> {
     let reader = &mut &world.nodes[world.leader].shards;
-    let page = IdlePage::read(reader, get_shard(), "", u64::MAX, MIN_OBJECT_BYTES).unwrap();
+    let page = IdlePage::read(reader, get_shard(), "", u64::MAX, false, MIN_OBJECT_BYTES).unwrap();
     Vec::from_iter(page.threads.into_iter().flat_map(|thread| thread.gaps))
 }
 

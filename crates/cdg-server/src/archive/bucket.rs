@@ -16,7 +16,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, Result, RetryConfig};
 
-use super::format::{get_segment_count, get_segment_range, get_stored_bytes};
+use super::format::{get_segment_count, get_segment_range, get_stored_bytes, parse_name};
 use super::http_client::BlockingClient;
 use super::settings::ArchiveSettings;
 use crate::{ClusterId, RestoreId};
@@ -134,12 +134,4 @@ impl Bucket {
         let deletions = self.store.delete_stream(stream::iter(paths).boxed());
         deletions.try_for_each(|_| async { Ok(()) }).await
     }
-}
-
-fn parse_name(file_name: &str) -> Option<ObjectName> {
-    let (term, id) = file_name.split_once('-')?;
-    Some(ObjectName {
-        term: term.parse().ok()?,
-        id: hex::FromHex::from_hex(id).ok()?,
-    })
 }

@@ -1,4 +1,4 @@
-//! The bytes of an object.
+//! The name and the bytes of an object.
 //!
 //! ```text
 //! object  = "cdgo" version:u8 segment*
@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use cdg_host::archive::ObjectPointer;
+use cdg_host::archive::{ObjectName, ObjectPointer};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 
 const HEADER: &[u8] = b"cdgo\x01";
@@ -86,9 +86,17 @@ pub(crate) fn verify_object(pointer: &ObjectPointer, object: &[u8]) -> Result<()
     })
 }
 
+pub(super) fn parse_name(file_name: &str) -> Option<ObjectName> {
+    let (term, id) = file_name.split_once('-')?;
+    Some(ObjectName {
+        term: term.parse().ok()?,
+        id: hex::FromHex::from_hex(id).ok()?,
+    })
+}
+
 #[cfg(test)]
 mod tests {
-    use cdg_host::archive::{LogRange, ObjectName};
+    use cdg_host::archive::LogRange;
 
     use super::*;
 

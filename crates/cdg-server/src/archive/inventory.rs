@@ -9,7 +9,8 @@ use cdg_node::ShardRequest;
 use cdg_wire::{ShardId, ThreadName};
 
 use super::format::{decrypt_segment, get_segment_range, get_stored_bytes};
-use super::passes::{Pass, PassError};
+use super::pass_error::PassError;
+use super::pass_state::Pass;
 use super::service::FailedReads;
 use crate::counters::ArchiveInventory;
 
@@ -22,22 +23,6 @@ const MAX_LIFETIME: Duration = Duration::from_secs(600);
 const HEALTH_DELAY: Duration = Duration::from_secs(3);
 /// For one shard and inventory.
 const MAX_LOGGED_MISSING_COUNT: usize = 10;
-
-/// What a node keeps between inventories.
-#[derive(Default)]
-pub(super) struct InventoryState {
-    expiry_time: Option<Instant>,
-    /// The term and the time at which this node last advanced each shard's garbage clock.
-    clock_times: BTreeMap<ShardId, (u64, Instant)>,
-    /// The objects that the bucket lists, but with other content.
-    damaged_objects: FailedReads,
-}
-
-impl InventoryState {
-    pub fn is_outdated(&self) -> bool {
-        self.expiry_time.is_none_or(|time| time <= Instant::now())
-    }
-}
 
 pub(super) struct Inventory {
     shards: Vec<ShardInventory>,

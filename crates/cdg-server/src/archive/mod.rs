@@ -6,6 +6,8 @@ mod bucket;
 mod format;
 mod http_client;
 mod inventory;
+mod pass_error;
+mod pass_state;
 mod passes;
 mod segment_cache;
 mod service;

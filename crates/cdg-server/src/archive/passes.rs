@@ -13,14 +13,14 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use bytes::Bytes;
 use cdg_host::archive::{Candidate, IdlePage, ObjectName, ObjectPointer, StoredObject};
 use cdg_node::NodeId;
-use cdg_wire::{Refusal, ShardId, ThreadName, Version, get_thread_shard};
+use cdg_wire::{ShardId, ThreadName, get_thread_shard};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::bucket::Bucket;
-use super::format::{DamagedObject, encrypt_object};
-use super::inventory::InventoryState;
+use super::format::encrypt_object;
+use super::pass_error::PassError;
+use super::pass_state::Pass;
 use super::service::Archive;
 use super::verification::Verifier;
 use crate::forwarding::RequestForwarder;
@@ -39,33 +39,6 @@ type ActivityKey = (u64, ThreadName);
 /// The log ranges that a pass has yet to archive.
 type GapQueue = Mutex<VecDeque<(ThreadName, Range<u64>)>>;
 
-#[derive(Debug, thiserror::Error)]
-pub(super) enum PassError {
-    #[error("a request to object storage failed: {0}")]
-    Bucket(#[from] object_store::Error),
-    #[error("the bucket has changed a new object: {0}")]
-    Damaged(#[from] DamagedObject),
-    #[error(
-        "node {node_id} cannot read a new object, so its archive.toml may name another bucket: {refusal}"
-    )]
-    Unconfirmed { node_id: NodeId, refusal: Refusal },
-    #[error("no majority of the nodes is reachable to confirm the bucket")]
-    NoMajority,
-    #[error("archive.toml has changed, or is invalid")]
-    SettingsChanged,
-    #[error(transparent)]
-    Node(#[from] Refusal),
-}
-
-pub(super) struct Pass<'a> {
-    pub archive: &'a Archive,
-    pub bucket: &'a Bucket,
-    pub inbox: &'a Inbox,
-    pub shard_count: u32,
-    pub inventory: &'a Mutex<InventoryState>,
-    verifier: Verifier<'a>,
-}
-
 pub(crate) async fn run_passes(
     archive: Arc<Archive>,
     inbox: Arc<Inbox>,
@@ -75,7 +48,7 @@ pub(crate) async fn run_passes(
 ) {
     let (mut end_time, mut is_complete) = (Instant::now(), false);
     let (inventory, mut previous_bucket) = (Mutex::default(), archive.get_bucket().ok());
-    let mut has_new_settings = false;
+    let (mut has_new_settings, mut has_recalls) = (false, false);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let Ok(bucket) = archive.get_bucket() else {
@@ -85,21 +58,26 @@ pub(crate) async fn run_passes(
         {
             (has_new_settings, is_complete) = (true, false);
         }
+        let pressure = inbox.call_node(|node| node.take_recall_pressure()).await;
+        let pressure = (pressure.unwrap_or_default()).filter(|_| !bucket.settings.is_paused());
+        has_recalls |= pressure == Some(true);
         let pass = Pass {
             archive: &archive,
             bucket: &bucket,
             inbox: &inbox,
             shard_count,
             inventory: &inventory,
+            includes_redacted: pressure.is_some(),
             verifier: Verifier::new(&bucket, &inbox, &forwarder, node_id),
         };
         let is_due = end_time.elapsed() >= bucket.settings.get_pass_interval()
-            || (!is_complete && end_time.elapsed() >= MAX_RETRY_DELAY);
+            || (!is_complete && end_time.elapsed() >= MAX_RETRY_DELAY)
+            || (has_recalls && inventory.lock().is_outdated());
         let needs_inventory = has_new_settings
             || (!archive.failed_reads.lock().is_empty() && inventory.lock().is_outdated());
         let result = if is_due {
             let result = pass.run().await;
-            (end_time, is_complete) = (Instant::now(), true);
+            (end_time, is_complete, has_recalls) = (Instant::now(), true, false);
             result
         } else if needs_inventory {
             (pass.take_inventory().await).map(|inventory| inventory.is_complete)
@@ -186,19 +164,6 @@ impl Pass<'_> {
         }
     }
 
-    /// Returns `None` unless this node leads `shard`, and the cluster version allows archived chunks.
-    pub async fn get_term(&self, shard: ShardId) -> Option<u64> {
-        let term = self.inbox.call_node(move |node| {
-            (node.get_leader_term(shard)).filter(|_| node.get_version() >= Version::V4)
-        });
-        term.await.ok()?
-    }
-
-    /// Call it before each step that deletes a copy.
-    pub fn check_settings(&self) -> Result<(), PassError> {
-        (self.archive.is_current(self.bucket).then_some(())).ok_or(PassError::SettingsChanged)
-    }
-
     /// Lists the threads that have been idle longest, with their gaps. Threads of similar age share their files,
     /// so in this order one rewrite of a file frees many of them.
     async fn list_idle_threads(
@@ -213,8 +178,16 @@ impl Pass<'_> {
         for shard in 0..self.shard_count {
             let mut next_after = self.get_term(shard).await.map(|_| String::new());
             while let Some(name) = next_after.take() {
+                let includes_redacted = self.includes_redacted;
                 let page = self.inbox.read_shard(shard, move |reader| {
-                    IdlePage::read(reader, shard, &name, max_activity_ms, min_bytes)
+                    IdlePage::read(
+                        reader,
+                        shard,
+                        &name,
+                        max_activity_ms,
+                        includes_redacted,
+                        min_bytes,
+                    )
                 });
                 let Ok(page) = page.await else { break };
                 for thread in page.threads {

@@ -16,6 +16,7 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 use super::bucket::{Bucket, RetryLimits};
 use super::format::{SEGMENT_BYTES, decrypt_segment, get_segment_count, get_segment_range};
@@ -29,6 +30,10 @@ use crate::{ClusterId, RestoreId, ServerError};
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// A read that must wait also starts this many later segments of its object.
 const READ_AHEAD_SEGMENT_COUNT: usize = 4;
+/// No read starts ahead while this many are running, so that waiting readers do not evict each other's segments.
+const MAX_READ_AHEAD_RUNNING_COUNT: usize = 12;
+/// The segments that are in transit. Further reads wait in order, and take no memory.
+const MAX_TRANSFER_BYTES: usize = 32 << 20;
 /// A failed read closes its session. It takes at least this long, so that the session's uploads commit first.
 const MIN_FAILURE_DURATION: Duration = Duration::from_secs(2);
 /// After a request without an answer, reads fail at once for this long. So a batch of reads has one timeout.
@@ -69,7 +74,9 @@ pub(crate) struct Archive {
     bucket: Mutex<Option<Arc<Bucket>>>,
     /// Keeps an earlier read of that file from replacing a later one.
     load_lock: Mutex<()>,
-    cache: Mutex<SegmentCache>,
+    cache: Arc<Mutex<SegmentCache>>,
+    /// One for each of [`MAX_TRANSFER_BYTES`].
+    transfer_permits: Arc<Semaphore>,
     /// When a request last had no answer.
     outage_time: Arc<Mutex<Option<Instant>>>,
     /// The next inventory takes and examines them.
@@ -91,7 +98,8 @@ impl Archive {
             restore_id: config.restore_id,
             bucket: Mutex::default(),
             load_lock: Mutex::default(),
-            cache: Mutex::default(),
+            cache: Arc::default(),
+            transfer_permits: Semaphore::new(MAX_TRANSFER_BYTES).into(),
             outage_time: Arc::default(),
             failed_reads: Arc::default(),
             last_backup_time: Mutex::default(),
@@ -210,11 +218,13 @@ impl Archive {
     fn find_segment(&self, shard: ShardId, pointer: &ObjectPointer, index: usize) -> SegmentRead {
         let range = get_segment_range(pointer, index);
         let (key, byte_count) = ((pointer.name.id, index), range.len());
-        self.cache.lock().find_or_start(key, byte_count, || {
+        self.cache.lock().find_or_start(key, || {
             let request = self.request_range(shard, pointer.name, range);
             let (pointer, counters) = (pointer.clone(), self.counters.clone());
             let failed_reads = self.failed_reads.clone();
+            let (cache, permits) = (self.cache.clone(), self.transfer_permits.clone());
             let read = async move {
+                let _permit = permits.acquire_many(byte_count as u32).await;
                 let result = request.await.and_then(|segment| {
                     let plaintext = decrypt_segment(&pointer, index, segment.into());
                     plaintext.map(Bytes::from).map_err(|error| {
@@ -226,6 +236,7 @@ impl Archive {
                 if result.as_ref().is_err_and(|error| error != NO_ANSWER) {
                     (failed_reads.lock()).insert((shard, pointer.name), (pointer, index));
                 }
+                (cache.lock()).finish_read(key, result.as_ref().ok().map(Bytes::len));
                 result
             };
             let read = read.boxed().shared();
@@ -246,7 +257,9 @@ impl Archive {
         }
         let (start_time, is_host_job) = (Instant::now(), detach_current_job()?);
         for later in (index + 1..get_segment_count(pointer)).take(READ_AHEAD_SEGMENT_COUNT) {
-            drop(self.find_segment(shard, pointer, later));
+            if self.cache.lock().count_running_reads() < MAX_READ_AHEAD_RUNNING_COUNT {
+                drop(self.find_segment(shard, pointer, later));
+            }
         }
         let result = self.runtime.block_on(async {
             match READ_DEADLINE.get() {

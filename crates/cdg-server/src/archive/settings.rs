@@ -80,6 +80,11 @@ impl ArchiveSettings {
             .map_err(|error| format!("invalid prefix: {error}"))
     }
 
+    /// Returns whether the operator has stopped archiving, as for a move to another bucket.
+    pub(super) fn is_paused(&self) -> bool {
+        self.idle_seconds.get() >= 365 * DAY_SECONDS
+    }
+
     pub(super) fn get_pass_interval(&self) -> Duration {
         let seconds = self.idle_seconds.get() / PASS_COUNT_PER_IDLE_TIME;
         Duration::from_secs(seconds.clamp(1, DAY_SECONDS))

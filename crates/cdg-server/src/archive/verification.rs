@@ -13,7 +13,7 @@ use futures_util::future::try_join_all;
 
 use super::bucket::Bucket;
 use super::format::DamagedObject;
-use super::passes::PassError;
+use super::pass_error::PassError;
 use super::service::ObjectRequest;
 use crate::admin::{AdminRequest, encode_request};
 use crate::forwarding::RequestForwarder;

@@ -2,8 +2,10 @@
 //!
 //! A new leader, or one whose fingerprints have changed, starts [a pass](super::sweep) over each project
 //! that has some. That resumes an interrupted search. Afterwards it queues each thread that changes.
+//!
+//! Threads with objects have their own worker, so that no other waits for the bucket.
 
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -26,6 +28,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// While the node is busy, each scan is followed by a pause of this multiple of its time.
 const BUSY_PAUSE_FACTOR: u32 = 4;
 const MAX_BUSY_PAUSE: Duration = Duration::from_secs(10);
+/// No pass reads a further page while this many threads wait for the worker of archived threads.
+const MAX_ARCHIVED_THREAD_COUNT: usize = 4096;
 const WORKER_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Decides which thread to scan next. It does no I/O.
@@ -131,6 +135,8 @@ impl Schedule {
 #[derive(Default)]
 pub(super) struct BackgroundScan {
     schedule: Mutex<Schedule>,
+    /// The due threads that have objects, oldest first.
+    archived_threads: Mutex<VecDeque<ThreadName>>,
     node_idle_time: Mutex<Option<Instant>>,
 }
 
@@ -151,6 +157,7 @@ impl BackgroundScan {
 
     pub async fn scan_forever(self: Arc<Self>, context: Arc<ScanContext>, searches: Arc<Searches>) {
         self.schedule.lock().shard_count = context.config.shard_count;
+        tokio::spawn(self.clone().scan_archived_threads(context.clone()));
         let mut scanner = Scanner::new(context.clone());
         let mut passes = Passes::default();
         let [mut listing_time, mut scan_time] = [Instant::now(); 2];
@@ -162,6 +169,7 @@ impl BackgroundScan {
             let paused_projects = searches.list_active_projects();
             let is_ready = |project: &str| {
                 !paused_projects.contains(project)
+                    && self.archived_threads.lock().len() < MAX_ARCHIVED_THREAD_COUNT
                     && self.schedule.lock().needs_page(project, Instant::now())
             };
             let page = passes.run_step(&context, is_ready).await;
@@ -171,11 +179,31 @@ impl BackgroundScan {
             }
             let next = (self.schedule.lock()).take_thread(&paused_projects, Instant::now());
             if let Some(thread) = next {
-                self.scan_thread(&mut scanner, thread).await;
-                scan_time = Instant::now();
+                if !context.is_archived(thread.clone()).await {
+                    self.scan_thread(&mut scanner, thread).await;
+                    scan_time = Instant::now();
+                } else if !self.archived_threads.lock().contains(&thread) {
+                    self.archived_threads.lock().push_back(thread);
+                }
                 continue;
             }
             if has_read_page {
+                continue;
+            }
+            if scan_time.elapsed() > WORKER_IDLE_TIMEOUT {
+                scanner.stop_worker();
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn scan_archived_threads(self: Arc<Self>, context: Arc<ScanContext>) {
+        let (mut scanner, mut scan_time) = (Scanner::new(context), Instant::now());
+        loop {
+            let next = self.archived_threads.lock().pop_front();
+            if let Some(thread) = next {
+                self.scan_thread(&mut scanner, thread).await;
+                scan_time = Instant::now();
                 continue;
             }
             if scan_time.elapsed() > WORKER_IDLE_TIMEOUT {

@@ -30,9 +30,30 @@ pub fn search_project(
     client: &mut RequestClient,
     search: &Search,
     skipped_threads: &[ThreadName],
-    mut blob_ranges: BTreeSet<BlobRange>,
+    blob_ranges: BTreeSet<BlobRange>,
     on_start: impl FnOnce(),
     mut receive_report: impl FnMut(ThreadReport) -> ControlFlow<()>,
+) -> Result<(), SyncError> {
+    let handle_progress =
+        |report: Option<_>| report.map_or(ControlFlow::Continue(()), &mut receive_report);
+    poll_project_search(
+        client,
+        search,
+        skipped_threads,
+        blob_ranges,
+        on_start,
+        handle_progress,
+    )
+}
+
+/// As [`search_project`], but it also passes `None` before each wait, so that `handle_progress` can end a silent search.
+pub fn poll_project_search(
+    client: &mut RequestClient,
+    search: &Search,
+    skipped_threads: &[ThreadName],
+    mut blob_ranges: BTreeSet<BlobRange>,
+    on_start: impl FnOnce(),
+    mut handle_progress: impl FnMut(Option<ThreadReport>) -> ControlFlow<()>,
 ) -> Result<(), SyncError> {
     let (shard_count, start_time) = (client.get_shard_count()?, Instant::now());
     let mut cursors =
@@ -64,7 +85,7 @@ pub fn search_project(
             cursors.extend((progress.remaining_count > 0).then_some((shard, progress.cursor)));
             for report in progress.reports {
                 blob_ranges.extend(&report.blob_ranges);
-                if receive_report(report).is_break() {
+                if handle_progress(Some(report)).is_break() {
                     return Ok(());
                 }
             }
@@ -75,7 +96,7 @@ pub fn search_project(
         if std::mem::take(&mut is_time_request) {
             continue;
         }
-        if cursors.is_empty() {
+        if cursors.is_empty() || handle_progress(None).is_break() {
             return Ok(());
         }
         std::thread::sleep((start_time.elapsed() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));

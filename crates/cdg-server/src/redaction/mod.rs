@@ -24,7 +24,7 @@ mod worker;
 
 pub use self::blobs::BlobMatch;
 pub(crate) use self::blobs::BlobQuery;
-pub use self::client::{erase_blob_matches, search_blobs, search_project};
+pub use self::client::{erase_blob_matches, poll_project_search, search_blobs, search_project};
 pub(crate) use self::scanner::count_scanned_copies;
 pub(crate) use self::service::RedactionService;
 pub(crate) use self::wire::SearchPoll;

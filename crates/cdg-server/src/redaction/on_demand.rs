@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cdg_host::Sweep;
-use cdg_host::archive::has_objects;
 use cdg_wire::{Refusal, ShardId, ThreadName, get_thread_shard};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -110,14 +109,6 @@ impl OnDemandScan {
         }
     }
 
-    /// After an error it returns `false`, and the scan reports that error.
-    async fn is_archived(&self, thread: ThreadName) -> bool {
-        let shard = get_thread_shard(&thread, self.context.config.shard_count);
-        let read = (self.context.inbox)
-            .read_shard(shard, move |reader| has_objects(reader, shard, &thread));
-        read.await == Ok(true)
-    }
-
     async fn run_worker(self: Arc<Self>, is_archive_worker: bool) {
         let mut scanner = Scanner::new(self.context.clone());
         let queue = match is_archive_worker {
@@ -129,7 +120,7 @@ impl OnDemandScan {
                 scanner.stop_worker();
                 continue;
             };
-            if !is_archive_worker && self.is_archived(thread.clone()).await {
+            if !is_archive_worker && self.context.is_archived(thread.clone()).await {
                 self.archive_queue.push_thread(thread);
                 continue;
             }

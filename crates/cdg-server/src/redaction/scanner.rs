@@ -124,6 +124,16 @@ impl ScanContext {
         };
         self.inbox.execute_request(barrier).await.map(drop)
     }
+
+    /// Returns whether a scan of `thread` may wait for the bucket. After an error it returns `false`, and the scan
+    /// reports that error.
+    pub async fn is_archived(&self, thread: ThreadName) -> bool {
+        let shard = cdg_wire::get_thread_shard(&thread, self.config.shard_count);
+        let read = (self.inbox).read_shard(shard, move |reader| {
+            cdg_host::archive::has_objects(reader, shard, &thread)
+        });
+        read.await == Ok(true)
+    }
 }
 
 pub(super) struct Scanner {
