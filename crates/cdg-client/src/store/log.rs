@@ -134,15 +134,26 @@ impl Log {
         self.append_commit(build)
     }
 
+    fn read_link_state(&self) -> Result<(u64, LinkState)> {
+        let file = self.lock_file()?;
+        // The file may have been overwritten with content of the same length.
+        file.verify_commits()?;
+        Ok((file.generation, file.get_link_state()?))
+    }
+
+    /// Fails if the log has been overwritten or replaced, as by a restore during an fsync.
+    fn verify_current_file(&self) -> Result<()> {
+        let state = self.read_link_state()?;
+        // A seal also removes the name of the old generation.
+        if state.1 == LinkState::Unlinked && self.read_link_state()? == state {
+            return Err(StoreError::Unlinked(self.directory.clone()));
+        }
+        Ok(())
+    }
+
     /// Ensures that the next commit reaches the store in `directory`, and no hard-linked copy of it.
     fn ensure_exclusive_file(&self) -> Result<()> {
-        let read_link_state = || -> Result<_> {
-            let file = self.lock_file()?;
-            // The file may have been overwritten with content of the same length.
-            file.verify_commits()?;
-            Ok((file.generation, file.get_link_state()?))
-        };
-        let (generation, link_state) = read_link_state()?;
+        let (generation, link_state) = self.read_link_state()?;
         if link_state == LinkState::Exclusive || self.is_read_only() {
             return Ok(());
         }
@@ -150,7 +161,7 @@ impl Log {
         if link_state == LinkState::Shared {
             self.start_next_generation()?;
         }
-        if read_link_state()? != (generation, link_state) {
+        if self.read_link_state()? != (generation, link_state) {
             return Ok(());
         }
         if link_state == LinkState::Unlinked {
@@ -286,6 +297,7 @@ impl Log {
                     return Err(error).add_context("sync", &file.path);
                 }
             } else {
+                self.verify_current_file()?;
                 durability.commit_number = covered_number;
                 self.watermark.raise_number(covered_number);
             }

@@ -7,7 +7,7 @@
 //! lock, so it either sees such an open or is revoked by it. It never holds both locks.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -22,6 +22,8 @@ pub const PENDING_PREFIX: &str = "pending-";
 const REVOKED_EXTENSION: &str = "revoked";
 /// For an open that finds both locks taken, by two retirements or an irrevocable one.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+/// How often a failed lock is tried again.
+const MAX_LOCK_ERROR_COUNT: u32 = 10;
 
 pub(super) struct UsageLock(File);
 
@@ -30,6 +32,11 @@ impl Drop for UsageLock {
         // Closing is not enough: a child process shares the descriptor until it calls `exec`.
         self.0.unlock().ok();
     }
+}
+
+/// Returns whether `error`, which has repeated, is that of a network file system without locks.
+fn lacks_locks(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::ENOLCK)
 }
 
 fn is_same_file(file: &File, path: &Path) -> io::Result<bool> {
@@ -62,15 +69,27 @@ fn revoke_retirements(directory: &Path) -> io::Result<()> {
 }
 
 impl UsageLock {
-    /// Returns `None` where a directory cannot be locked. Nobody can retire the store there either.
+    /// Returns `None` if `directory` is absent, or its file system has no locks. Nobody can retire the
+    /// store then either. Another error may be one that a retiring process does not get.
     pub fn acquire(directory: &Path) -> Result<Option<Self>> {
+        let mut error_count = 0;
         loop {
             for path in [directory, &directory.join(DATA_DIRECTORY)] {
                 let lock = match File::open(path).map(|file| (file.try_lock_shared(), file)) {
                     Ok((Ok(()), file)) => Self(file),
                     Ok((Err(TryLockError::WouldBlock), _)) => continue,
                     Err(_) if path != directory => continue,
-                    Ok((Err(TryLockError::Error(_)), _)) | Err(_) => return Ok(None),
+                    Ok((Err(TryLockError::Error(error)), _)) | Err(error) => {
+                        return match error.kind() {
+                            ErrorKind::NotFound | ErrorKind::Unsupported => Ok(None),
+                            _ if error_count < MAX_LOCK_ERROR_COUNT => {
+                                error_count += 1;
+                                break;
+                            }
+                            _ if lacks_locks(&error) => Ok(None),
+                            _ => Err(error).add_context("lock", path),
+                        };
+                    }
                 };
                 if path != directory {
                     ignore_not_found(revoke_retirements(directory)).add_context("lock", path)?;
