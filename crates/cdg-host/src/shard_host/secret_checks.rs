@@ -63,9 +63,10 @@ impl ShardHost {
         &mut self,
         context: &mut Context,
         connection: ConnectionId,
-        candidate: Candidate,
+        mut candidate: Candidate,
     ) -> Result<(), Refusal> {
         let (_, thread) = self.get_session(connection)?;
+        candidate.fingerprint_version = thread.fingerprints.version;
         let is_clean = match (&thread.fingerprints.set, &candidate.upload.live_runs) {
             _ if !candidate.upload.summary.redactions.is_empty() => true,
             (Some(set), _) if set.is_empty() => true,
@@ -137,8 +138,13 @@ impl ShardHost {
         fingerprint_version: u64,
         matches: SecretMatches,
     ) -> Result<(), Refusal> {
+        let id = self.get_session(connection)?.0.thread;
+        if self.threads[id].fingerprints.version != fingerprint_version
+            && let CheckedUpload::Backfill(offset, chunk) = upload
+        {
+            return self.check_backfill(context, connection, offset, chunk);
+        }
         if let Some(set) = matches.current_set {
-            let id = self.get_session(connection)?.0.thread;
             self.cache_fingerprints(id, fingerprint_version, set);
         }
         self.append_redactions(context, connection, upload, matches.redactions)

@@ -86,6 +86,8 @@ pub(crate) struct Candidate {
     pub is_redacted: bool,
     pub former_uploaders: Vec<(DeltaRange, UploaderRecord)>,
     pub has_blob_receipt: bool,
+    /// The version of the thread's cached fingerprints at the start of its last secret check.
+    pub fingerprint_version: u64,
 }
 
 impl Candidate {
@@ -98,6 +100,7 @@ impl Candidate {
             is_redacted: false,
             former_uploaders: Vec::new(),
             has_blob_receipt: true,
+            fingerprint_version: 0,
         }
     }
 }

@@ -94,6 +94,10 @@ impl ShardHost {
         {
             return self.restart_negotiation(context, connection);
         }
+        // The sweep of a new fingerprint covers only the entries that were proposed before it.
+        if candidate.fingerprint_version != thread.fingerprints.version {
+            return self.check_candidate(context, connection, candidate);
+        }
         // Pieces are stored already, so the background rewrite redacts them.
         let needs_redaction = !candidate.is_redacted
             && candidate.item.is_none()
