@@ -179,12 +179,49 @@ def check_copilot_calls(workspace: Workspace) -> None:
     check_calls(workspace, "copilot")
 
 
+def check_directory_parameter(workspace: Workspace, agent: str, parameter: str) -> None:
+    (workspace.root / "tools").mkdir()
+    (workspace.root / "tools/.gitignore").write_text("license\n")
+    call = create_call(workspace, agent, "shell", "echo marlin > license; rm license; pwd > here")
+    call = ToolCall(call.name, call.arguments | {parameter: str(workspace.root / "tools")})
+    prompt = workspace.run_agent(agent, Reply("In another directory.", (call,)))
+    workspace.assert_link("tools/here:1:1", "inferred", "Input omitted: license", prompt)
+    assert workspace.list_roles("marlin") == []
+
+
 def check_gemini_calls(workspace: Workspace) -> None:
     check_calls(workspace, "gemini")
+    check_directory_parameter(workspace, "gemini", "dir_path")
+
+
+def check_gemini_corrected_paths(workspace: Workspace) -> None:
+    (workspace.root / "deploy").mkdir()
+    (workspace.root / "deploy/limits.py").write_text("LIMIT = 1\n")
+    (workspace.root / "deploy/keys.local").write_text("none\n")
+    workspace.run_cdg("status")
+    edits = [
+        ("limits.py", "1", "200"),
+        ("@deploy/keys.local", "absent", "marlin"),
+        ("@deploy/keys.local", "none", "swordfish"),
+    ]
+    names = ["file_path", "old_string", "new_string", "instruction"]
+    calls = [ToolCall("replace", dict(zip(names, (*edit, "edit"), strict=True))) for edit in edits]
+    prompt = workspace.run_agent("gemini", *(Reply("An edit.", (call,)) for call in calls))
+    workspace.assert_link("deploy/limits.py:1:9", "inferred", "new_string: 200", prompt)
+    assert (workspace.root / "deploy/keys.local").read_text() == "swordfish\n"
+    assert workspace.list_roles("swordfish") == workspace.list_roles("marlin") == []
+
+
+def check_gemini_attachment(workspace: Workspace) -> None:
+    (workspace.root / "license.txt").write_text("swordfish\n")
+    prompt = workspace.run_agent("gemini", Reply("It is valid."), prefix="Check @license.txt ")
+    assert "swordfish" in "".join(workspace.model.requests)
+    assert (workspace.list_roles(prompt), workspace.list_roles("swordfish")) == (["user"], [])
 
 
 def check_opencode_calls(workspace: Workspace) -> None:
     check_calls(workspace, "opencode")
+    check_directory_parameter(workspace, "opencode", "workdir")
 
 
 def check_holds_reach_the_model(workspace: Workspace) -> None:
@@ -278,6 +315,8 @@ SCENARIOS = [
     check_codex_subagent,
     check_copilot_calls,
     check_gemini_calls,
+    check_gemini_corrected_paths,
+    check_gemini_attachment,
     check_opencode_calls,
     check_holds_reach_the_model,
     check_resume_reaches_the_model,

@@ -135,7 +135,7 @@ class Workspace:
         self.run_program(self.programs.codex, "exec", *options, prompt)
         return prompt
 
-    def run_agent(self, agent: str, *replies: Reply) -> str:
+    def run_agent(self, agent: str, *replies: Reply, prefix: str = "") -> str:
         """Runs one of the agents of `MODELS`, and returns the prompt."""
         prompt, programs, model = self.model.add_script(*replies), self.programs, MODELS[agent]
         commands = {
@@ -143,7 +143,7 @@ class Workspace:
             "gemini": [programs.node, programs.gemini, "--yolo", f"--model={model}", "-p"],
             "opencode": [programs.opencode, "run", f"--model=anthropic/{model}"],
         }
-        self.run_program(*commands[agent], prompt)
+        self.run_program(*commands[agent], prefix + prompt)
         return prompt
 
     def assert_author(self, location: str, author: str, model: str | None) -> None:

@@ -51,6 +51,12 @@ pub fn select_layout(
             None => Ok(layout.clone()),
         };
     }
+    // A fork inside the checkout has no git repository.
+    if let Some(fork) = parent.find_related(path)
+        && Repository::open(fork.get_root()).is_none()
+    {
+        return Ok(fork);
+    }
     let mut directories = path
         .ancestors()
         .take_while(|directory| *directory != parent.get_root());

@@ -8,9 +8,9 @@ a rule in .gitignore. --control passes the real path.
 """
 
 # /// cases
-# at_sign = { duration_s = 3, failure = 'got .*license.yaml.*new_string: Qm7x' }
-# link = { duration_s = 3, failure = 'got author=joelle certainty=unknown' }
-# secret = { duration_s = 3, failure = 'got .*license.yaml.*new_string: Qm7x' }
+# at_sign = { duration_s = 3 }
+# link = { duration_s = 3 }
+# secret = { duration_s = 3 }
 # ///
 
 import sys

@@ -5,8 +5,8 @@ The call selects the fork by a parameter: `workdir` of OpenCode, or `dir_path` o
 """
 
 # /// cases
-# gemini = { duration_s = 2, failure = 'got author=user certainty=unknown' }
-# opencode = { duration_s = 2, failure = 'got author=user certainty=unknown' }
+# gemini = { duration_s = 2 }
+# opencode = { duration_s = 2 }
 # ///
 
 import sys

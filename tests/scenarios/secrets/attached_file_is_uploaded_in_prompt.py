@@ -6,8 +6,8 @@ content of a private file must not be uploaded that way.
 """
 
 # /// cases
-# encrypted = { duration_s = 3, needs = ["git-crypt"], failure = 'got .*Content from @deploy.yaml' }
-# global_ignore = { duration_s = 3, failure = 'got .*Content from @deploy.yaml' }
+# encrypted = { duration_s = 3, needs = ["git-crypt"] }
+# global_ignore = { duration_s = 3 }
 # ///
 
 import sys

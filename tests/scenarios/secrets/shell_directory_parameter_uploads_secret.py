@@ -5,8 +5,8 @@ The call selects its directory by a parameter: `workdir` of OpenCode, or `dir_pa
 """
 
 # /// cases
-# gemini = { duration_s = 3, failure = 'got .*command: echo .Qm7x' }
-# opencode = { duration_s = 3, failure = 'got .*command: echo .Qm7x' }
+# gemini = { duration_s = 3 }
+# opencode = { duration_s = 3 }
 # ///
 
 import sys

@@ -71,6 +71,8 @@ pub struct Installation {
     /// Where the agent creates git worktrees, relative to the project's root.
     pub worktree_directory: Option<&'static str>,
     pub hook_format: HookFormat,
+    /// Whether a hook that fails, as when its program is missing, denies the prompt or the call.
+    pub denies_on_failure: bool,
     /// Whether its hooks are installed by default only if its user directory exists.
     pub is_optional: bool,
     /// The events that an earlier release of cdg installed, and that must be removed.

@@ -43,6 +43,7 @@ impl AgentAdapter for Claude {
                 ("SessionEnd", 3),
                 ("PostToolUseFailure", 30),
             ]),
+            denies_on_failure: false,
             is_optional: false,
             // Before 2.1.101, an unknown event makes it skip a whole settings file, with its deny rules.
             unsupported_events: &["Interrupt", "StopFailure"],

@@ -36,6 +36,7 @@ impl AgentAdapter for Codex {
                 ("SessionEnd", 3),
                 ("Interrupt", 3),
             ]),
+            denies_on_failure: false,
             is_optional: false,
             unsupported_events: &[],
             activation_advice: Some(

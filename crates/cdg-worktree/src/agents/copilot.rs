@@ -34,6 +34,7 @@ impl AgentAdapter for Copilot {
             transcript_directory_name: "session-state",
             hook_format: HookFormat::OwnFile(format_hook_file),
             worktree_directory: None,
+            denies_on_failure: true,
             is_optional: true,
             unsupported_events: &[],
             activation_advice: None,
@@ -59,9 +60,7 @@ impl AgentAdapter for Copilot {
 
 fn format_hook_file(command: &str) -> String {
     let hooks = Map::from_iter(EVENTS.map(|(event, _)| {
-        // A failed `preToolUse` hook denies the call, as after cdg has been removed.
-        let bash = format!("{command} || true");
-        let handler = json!({ "type": "command", "bash": bash, "env": { EVENT_VARIABLE: event }, "timeoutSec": 30 });
+        let handler = json!({ "type": "command", "bash": command, "env": { EVENT_VARIABLE: event }, "timeoutSec": 30 });
         (event.to_owned(), json!([handler]))
     }));
     format!("{:#}\n", json!({ "version": 1, "hooks": hooks }))

@@ -5,8 +5,13 @@ use std::path::Path;
 use serde_json::Value;
 
 use super::adapter::{AgentAdapter, Behavior, HookFormat, Installation, PayloadConverter};
-use super::neutral::{NeutralCall, NeutralEvent, NeutralKind, ToolKind, read_text};
+use super::neutral::{CallTarget, NeutralCall, NeutralEvent, NeutralKind, ToolKind, read_text};
 use super::transcript_files::list_last_records;
+
+const ATTACHMENT_HEADERS: [&str; 2] = [
+    "\n--- Content from referenced files ---",
+    "\n--- Content from referenced context ---",
+];
 
 pub struct Gemini;
 
@@ -31,6 +36,7 @@ impl AgentAdapter for Gemini {
                 ("SessionEnd", 3000),
             ]),
             worktree_directory: None,
+            denies_on_failure: true,
             is_optional: true,
             unsupported_events: &[],
             activation_advice: None,
@@ -61,8 +67,16 @@ fn convert_payload(payload: Value) -> serde_json::Result<Option<NeutralEvent>> {
     };
     let mut event = NeutralEvent::new("gemini", kind, &payload["session_id"], &payload["cwd"]);
     event.text = read_text(text);
+    if let (NeutralKind::Prompt, Some(prompt)) = (kind, &mut event.text) {
+        remove_attachments(prompt);
+    }
     event.call =
         (payload["tool_name"].as_str()).map(|tool| convert_call(tool, &payload["tool_input"]));
+    if let Some(call) = &mut event.call
+        && matches!(call.kind, ToolKind::Edit | ToolKind::Write)
+    {
+        call.target = find_target(&payload, kind);
+    }
     if matches!(kind, NeutralKind::ToolStart | NeutralKind::TurnEnd) {
         // A response is written before its calls run.
         let path = Path::new(payload["transcript_path"].as_str().unwrap_or_default());
@@ -70,6 +84,34 @@ fn convert_payload(payload: Value) -> serde_json::Result<Option<NeutralEvent>> {
         event.model = response.and_then(|record| read_text(&record["model"]));
     }
     Ok(Some(event))
+}
+
+/// Gemini CLI appends the content of each `@PATH` to the prompt, although that file may be private.
+fn remove_attachments(prompt: &mut String) {
+    let starts = ATTACHMENT_HEADERS
+        .iter()
+        .filter_map(|header| prompt.find(header));
+    prompt.truncate(starts.min().unwrap_or(prompt.len()));
+}
+
+/// Gemini CLI also accepts the end of a path, a leading `@` and percent escapes. Only the result of a
+/// successful call names the file that it has chosen.
+fn find_target(payload: &Value, kind: NeutralKind) -> CallTarget {
+    let input = &payload["tool_input"];
+    let [directory, stated_path, old_text] =
+        [&payload["cwd"], &input["file_path"], &input["old_string"]]
+            .map(|value| value.as_str().unwrap_or_default());
+    let is_literal_creation = kind == NeutralKind::ToolStart
+        && old_text.is_empty()
+        && !stated_path.starts_with('@')
+        && !stated_path.contains('%');
+    match read_text(&payload["tool_response"]["returnDisplay"]["filePath"]) {
+        Some(path) => CallTarget::Corrected(path),
+        None if is_literal_creation || Path::new(directory).join(stated_path).is_file() => {
+            CallTarget::Stated
+        }
+        None => CallTarget::Unknown,
+    }
 }
 
 fn convert_call(tool: &str, input: &Value) -> NeutralCall {
@@ -97,4 +139,5 @@ fn convert_call(tool: &str, input: &Value) -> NeutralCall {
         _ => ToolKind::Other,
     };
     NeutralCall::new(tool, kind, input, &[("is_background", "run_in_background")])
+        .with_directory_parameter("dir_path")
 }

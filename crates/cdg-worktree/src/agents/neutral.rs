@@ -58,6 +58,20 @@ pub struct NeutralCall {
     pub kind: ToolKind,
     #[serde(default)]
     pub input: Value,
+    #[serde(skip)]
+    pub target: CallTarget,
+    /// The directory of a shell call that selects it by a parameter, relative to the event's `cwd`.
+    #[serde(skip)]
+    pub directory: Option<PathBuf>,
+}
+
+/// The file that an edit call has written, if its agent corrects the `file_path` of the input.
+#[derive(Clone, Default)]
+pub enum CallTarget {
+    #[default]
+    Stated,
+    Corrected(String),
+    Unknown,
 }
 
 impl ToolKind {
@@ -138,7 +152,17 @@ impl NeutralCall {
             tool: tool.to_owned(),
             kind,
             input,
+            target: CallTarget::Stated,
+            directory: None,
         }
+    }
+
+    pub(super) fn with_directory_parameter(mut self, name: &str) -> Self {
+        let directory = self.input[name]
+            .as_str()
+            .filter(|_| self.kind == ToolKind::Shell);
+        self.directory = directory.map(PathBuf::from);
+        self
     }
 }
 

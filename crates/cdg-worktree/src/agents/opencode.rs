@@ -29,6 +29,7 @@ impl AgentAdapter for OpenCode {
             transcript_directory_name: "",
             hook_format: HookFormat::OwnFile(format_plugin),
             worktree_directory: None,
+            denies_on_failure: false,
             is_optional: true,
             unsupported_events: &[],
             activation_advice: None,
@@ -69,6 +70,7 @@ fn convert_payload(payload: Value) -> serde_json::Result<Option<NeutralEvent>> {
         NeutralCall {
             id: call.id,
             ..NeutralCall::new(&call.tool, kind, &call.input, &PARAMETER_NAMES)
+                .with_directory_parameter("workdir")
         }
     });
     Ok(Some(event))

@@ -10,6 +10,9 @@ use crate::agents::notification::Notification;
 use crate::agents::{Agent, Behavior};
 use crate::disk::scan::Scope;
 
+/// The `unrecorded_path` of an edit call whose agent has not said which file it has chosen.
+pub const UNKNOWN_TARGET_MARKER: &str = "//unknown";
+
 /// One sequence of turns: a session's main conversation, or one of its subagents.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Conversation {

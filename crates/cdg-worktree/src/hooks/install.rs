@@ -17,13 +17,14 @@ use crate::state_files::replace_file;
 
 /// Marks the hooks in a user's settings, which run in every repository.
 pub const USER_HOOK_OPTION: &str = "--if-enabled";
+const FAILURE_GUARD: &str = " || true";
 
 /// Makes `agent` run `program hook AGENT` in the project at `root`. Returns the settings file.
 pub fn install_hooks(root: &Path, agent: Agent, program: &Path) -> Result<PathBuf> {
     let path = update_settings(
         root.join(get_settings_path(agent)),
         agent,
-        Some(&format_command(agent, program)),
+        Some(&format_command(agent, program, false)),
         false,
     )?;
     if let Some(repository) = Repository::open(root) {
@@ -39,8 +40,7 @@ pub fn uninstall_hooks(root: &Path, agent: Agent) -> Result<PathBuf> {
 
 /// Makes `agent` run `program` in every repository or, with `None`, removes those hooks.
 pub fn install_user_hooks(agent: Agent, program: Option<&Path>) -> Result<()> {
-    let command =
-        program.map(|program| format!("{} {USER_HOOK_OPTION}", format_command(agent, program)));
+    let command = program.map(|program| format_command(agent, program, true));
     update_settings(
         get_user_settings_path(agent)?,
         agent,
@@ -105,7 +105,7 @@ fn list_programs(path: &Path, agent: Agent) -> Result<Vec<PathBuf>> {
         let parse_string = |(start, _)| {
             let mut strings =
                 serde_json::Deserializer::from_str(&text[start..]).into_iter::<String>();
-            parse_program(strings.next()?.ok()?.trim_end_matches(" || true"), agent)
+            parse_program(&strings.next()?.ok()?, agent)
         };
         return Ok(text.match_indices("\"'").filter_map(parse_string).collect());
     }
@@ -154,14 +154,24 @@ fn get_user_settings_path(agent: Agent) -> Result<PathBuf> {
     Ok((agent.get_user_directory()?).join(agent.get_installation().user_settings_name))
 }
 
-fn format_command(agent: Agent, program: &Path) -> String {
+fn format_command(agent: Agent, program: &Path, is_user_scope: bool) -> String {
     let escaped = program.to_string_lossy().replace('\'', r"'\''");
-    format!("'{escaped}' hook {}", agent.get_name())
+    let mut command = format!("'{escaped}' hook {}", agent.get_name());
+    if is_user_scope {
+        command += &format!(" {USER_HOOK_OPTION}");
+    }
+    if agent.get_installation().denies_on_failure {
+        command += FAILURE_GUARD;
+    }
+    command
 }
 
 /// Returns the executable of the command `line`, if that is one of cdg's hooks.
 fn parse_program(line: &str, agent: Agent) -> Option<PathBuf> {
-    let line = line.trim_end_matches(USER_HOOK_OPTION).trim_end();
+    let line = line
+        .trim_end_matches(FAILURE_GUARD)
+        .trim_end_matches(USER_HOOK_OPTION)
+        .trim_end();
     let quoted = line.strip_suffix(&format!(" hook {}", agent.get_name()))?;
     let program = PathBuf::from(quoted.trim_matches('\'').replace(r"'\''", "'"));
     program.ends_with("cdg").then_some(program)
@@ -291,7 +301,10 @@ fn replace_handlers(
     let is_replaced = |line: &str| {
         Some(line) == command
             || (parse_program(line, agent).is_some()
-                && (is_user_scope || !line.ends_with(USER_HOOK_OPTION)))
+                && (is_user_scope
+                    || !line
+                        .trim_end_matches(FAILURE_GUARD)
+                        .ends_with(USER_HOOK_OPTION)))
     };
     // Gemini CLI has had switches beside the events.
     for groups in hooks.values_mut().filter(|value| !value.is_boolean()) {

@@ -11,7 +11,10 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::call_ids::CallIds;
-use super::event::{Conversation, EventKind, HookEvent, ScheduledPrompt, ToolCall, ToolEffect};
+use super::event::{
+    Conversation, EventKind, HookEvent, ScheduledPrompt, ToolCall, ToolEffect,
+    UNKNOWN_TARGET_MARKER,
+};
 use super::foreign_payloads::{Fields, convert_payload, has_own_names, has_own_transcript};
 use super::masking::mask_credentials;
 use super::shell_commands::{is_read_only, leaves_written_files};
@@ -20,7 +23,7 @@ use super::shell_paths::{
 };
 use super::tools;
 use crate::agents::Agent;
-use crate::agents::neutral::{NeutralEvent, NeutralKind};
+use crate::agents::neutral::{CallTarget, NeutralEvent, NeutralKind, ToolKind};
 use crate::agents::notification::{compute_schedule_digest, parse_notification};
 use crate::digest::compute_digest;
 use crate::error::{Error, Result};
@@ -59,6 +62,9 @@ pub struct Payload {
     pub is_foreign: bool,
     #[serde(default)]
     model: Value,
+    /// The call's paths are relative to this directory, which is relative to `cwd`.
+    #[serde(skip)]
+    call_directory: Option<PathBuf>,
     #[serde(skip)]
     neutral: Option<NeutralFields>,
 }
@@ -69,6 +75,9 @@ struct NeutralFields {
     author: String,
     tool: String,
     parent_call: Option<String>,
+    /// The input as the opening hook had it, if the agent has since corrected its path.
+    stated_input: Option<Value>,
+    is_target_unknown: bool,
 }
 
 impl Payload {
@@ -112,7 +121,20 @@ impl Payload {
             NeutralKind::TurnEnd => "Stop",
             NeutralKind::SessionEnd => "SessionEnd",
         };
-        let call = event.call.unwrap_or_default();
+        let mut call = event.call.unwrap_or_default();
+        let mut is_target_unknown = matches!(call.target, CallTarget::Unknown);
+        // Until its closing hook names the file, the call may write any.
+        if is_target_unknown && event.event == NeutralKind::ToolStart {
+            (call.kind, is_target_unknown) = (ToolKind::Other, false);
+        }
+        let mut stated_input = None;
+        if let CallTarget::Corrected(path) = &call.target
+            && call.input.is_object()
+            && call.input["file_path"] != **path
+        {
+            stated_input = Some(call.input.clone());
+            call.input["file_path"] = path.as_str().into();
+        }
         Ok(Self {
             hook_event_name: name.to_owned(),
             session_id: Some(event.session),
@@ -123,11 +145,14 @@ impl Payload {
             tool_name: Some(call.kind.get_equivalent_tool().to_owned()),
             tool_use_id: call.id,
             tool_input: call.input,
+            call_directory: call.directory,
             model: event.model.into(),
             neutral: Some(NeutralFields {
                 author: event.agent,
                 tool: call.tool,
                 parent_call: event.parent_call,
+                stated_input,
+                is_target_unknown,
             }),
             ..Self::default()
         })
@@ -152,7 +177,10 @@ impl Payload {
                     let description = format!(
                         "{:?} {}",
                         self.agent_id,
-                        tools::format_call(&neutral.tool, &self.tool_input)
+                        tools::format_call(
+                            &neutral.tool,
+                            neutral.stated_input.as_ref().unwrap_or(&self.tool_input)
+                        )
                     );
                     payload.tool_use_id = Some(ids.assign_id(&description, is_opening)?);
                     // The call may be that of a subagent which the agent does not name, and which has another model.
@@ -287,7 +315,8 @@ impl Payload {
             return Vec::new();
         }
         let command = tools::get_command(&self.tool_input);
-        list_directories(self.make_absolute(Path::new(".")), command).split_off(1)
+        let start_index = usize::from(self.call_directory.is_none());
+        list_directories(self.make_absolute(Path::new(".")), command).split_off(start_index)
     }
 
     /// For the opening hook of a shell call, lists the directories that it enters, and the paths that it names
@@ -341,7 +370,10 @@ impl Payload {
     pub fn resolve_target_path(&self) -> Result<PathBuf> {
         let name = self.tool_name.as_deref().unwrap_or_default();
         let named_paths = tools::list_named_paths(name, &self.tool_input);
-        resolve_path(&self.make_absolute(Path::new(named_paths.first().unwrap_or(&"."))))
+        resolve_path(&match named_paths.first() {
+            Some(path) => self.make_absolute(Path::new(path)),
+            None => self.join_current_directory(Path::new(".")),
+        })
     }
 
     fn describe_call(
@@ -390,7 +422,10 @@ impl Payload {
             path => path,
         };
         let unrecorded_path = (named_paths.iter().find(|path| is_private(Path::new(path))))
-            .or_else(|| targets.iter().find(|path| is_private(&expand_target(path))));
+            .or_else(|| targets.iter().find(|path| is_private(&expand_target(path))))
+            .or((self.neutral.as_ref())
+                .is_some_and(|neutral| neutral.is_target_unknown)
+                .then_some(&UNKNOWN_TARGET_MARKER));
         let shown_name = self.neutral.as_ref().map_or(name, |neutral| &neutral.tool);
         let text = match unrecorded_path {
             Some(_) => shown_name.to_owned(),
@@ -458,11 +493,15 @@ impl Payload {
     fn make_absolute(&self, path: &Path) -> PathBuf {
         match (path.strip_prefix("~"), std::env::home_dir()) {
             (Ok(relative), Some(home)) => home.join(relative),
-            _ => {
-                let path = self.cwd.clone().unwrap_or_default().join(path);
-                std::path::absolute(&path).unwrap_or(path)
-            }
+            _ => self.join_current_directory(
+                &self.call_directory.clone().unwrap_or_default().join(path),
+            ),
         }
+    }
+
+    fn join_current_directory(&self, path: &Path) -> PathBuf {
+        let path = self.cwd.clone().unwrap_or_default().join(path);
+        std::path::absolute(&path).unwrap_or(path)
     }
 }
 

@@ -7,7 +7,7 @@ use crate::capture::spool::SpoolEntry;
 use crate::capture::{ASSUMED_CALL_DURATION_MS, Capture};
 use crate::clock::get_time_ms;
 use crate::error::Result;
-use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
+use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect, UNKNOWN_TARGET_MARKER};
 use crate::hooks::proxies::PROXY_MARKER;
 use crate::hooks::transcript::Transcript;
 
@@ -120,6 +120,7 @@ fn split_call_text(text: &str, unrecorded_path: Option<&str>) -> (String, String
         PROXY_MARKER => {
             "\nInput omitted: the call started in another working directory.".to_owned()
         }
+        UNKNOWN_TARGET_MARKER => "\nInput omitted: the file of the call is unknown.".to_owned(),
         UNOBSERVED_MARKER => "\nInput omitted: the call outlived its session.".to_owned(),
         _ => format!("\nInput omitted: {path} is ignored or outside the thread."),
     };
