@@ -4,7 +4,7 @@
 """
 
 # /// cases
-# default = { duration_s = 2, failure = 'got True$' }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

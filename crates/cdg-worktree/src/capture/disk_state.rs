@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use cdg_delta::BlobId;
 
+use super::ignored_inventory::IgnoredInventory;
 use crate::admission::scan_time::ScanTime;
 use crate::admission::state::{AdmissionState, HiddenLines, SeenFiles};
 use crate::disk::content::FileChange;
@@ -53,6 +54,8 @@ pub struct DiskState {
     /// Files and directories whose text stays out of the thread, and that may have changed.
     pub ignored_paths: Vec<String>,
     pub(super) admission: AdmissionUpdate,
+    /// The state before the scan. `None` if it is unchanged, or the scan did not cover every changed file.
+    pub(super) ignored_inventory: Option<IgnoredInventory>,
     /// When the scan started, if it covered every changed file.
     pub(super) start_time: Option<ScanTime>,
     /// Whether a program may have been writing files meanwhile.

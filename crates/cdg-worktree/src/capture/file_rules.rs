@@ -4,6 +4,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,9 @@ use crate::disk::content::FileContent;
 use crate::disk::ignore_rules::{IGNORE_FILE_NAME, IgnoreRules, update_ignore_texts};
 use crate::disk::{is_recordable_path, list_ancestors, split_path};
 use crate::error::{IoContext, Result};
+use crate::git::Repository;
 use crate::git::{Conversion, ConversionReport, Settings, is_in_submodule};
+use crate::layout::Layout;
 use crate::layout::LeaseKind;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -156,24 +159,57 @@ impl Capture {
         self.database.set_value(RULES_KEY, &FileRules::default())
     }
 
+    /// Lists the files that `core.excludesFile` names in the repository at `directory`. Git resolves a
+    /// relative `path` in its work tree, so a fork also reads it in the checkouts whose rules it follows.
+    fn resolve_excludes_file(
+        &self,
+        directory: &str,
+        path: Option<&PathBuf>,
+    ) -> Result<Vec<PathBuf>> {
+        let Some(path) = path else {
+            return Ok(Vec::new());
+        };
+        let mut roots = vec![self.layout.get_root().to_owned()];
+        if let Some(repository) = (self.repository.as_ref())
+            .filter(|repository| repository.is_borrowed() && path.is_relative())
+        {
+            let layouts = Layout::list_all(self.layout.get_repository_directory())?;
+            let others = layouts.iter().map(|listed| listed.layout.get_root());
+            let checkouts =
+                (others.chain(repository.get_git_directory().parent())).filter(|root| {
+                    Repository::open(root).is_some_and(|own| own.shares_objects_with(repository))
+                });
+            roots.extend(
+                BTreeSet::from_iter(checkouts)
+                    .into_iter()
+                    .map(PathBuf::from),
+            );
+        }
+        Ok(Vec::from_iter(
+            roots.iter().map(|root| root.join(directory).join(path)),
+        ))
+    }
+
     pub(crate) fn create_ignore_rules(&self, settings: &Settings) -> Result<Arc<IgnoreRules>> {
-        let user_file =
-            (settings.excludes_file.iter()).map(|path| self.layout.get_root().join(path));
+        let user_file = self.resolve_excludes_file("", settings.excludes_file.as_ref())?;
         let repository_file =
             (self.repository.iter()).map(|repository| repository.get_exclude_path());
         let submodules =
             (self.repository.iter()).flat_map(|repository| settings.open_submodules(repository));
         let submodule_files = submodules.map(|submodule| {
             let directory = submodule.get_submodule_path().to_owned();
-            let own_file = (settings.select_repository(&submodule).excludes_file.iter())
-                .filter(|path| Some(*path) != settings.excludes_file.as_ref())
-                .map(|path| self.layout.get_root().join(&directory).join(path));
-            let files = own_file.chain([submodule.get_exclude_path()]).collect();
-            (directory, files)
+            let own_file = (settings
+                .select_repository(&submodule)
+                .excludes_file
+                .as_ref())
+            .filter(|path| path.is_relative() || Some(*path) != settings.excludes_file.as_ref());
+            let mut files = self.resolve_excludes_file(&directory, own_file)?;
+            files.push(submodule.get_exclude_path());
+            Ok((directory, files))
         });
         Ok(IgnoreRules::create_base(
-            user_file.chain(repository_file).collect(),
-            submodule_files.collect(),
+            user_file.into_iter().chain(repository_file).collect(),
+            submodule_files.collect::<Result<_>>()?,
             settings.ignores_case,
         ))
     }
@@ -292,8 +328,8 @@ impl Capture {
         let results = files
             .iter()
             .zip(inputs)
-            .map(|((path, content), input)| (*path, content.bytes != input));
-        self.check_filters(conversion, results, &mut report)?;
+            .map(|((path, content), input)| (*path, &**content, content.bytes != input));
+        self.check_filters(settings, conversion, results, &mut report)?;
         Ok(report)
     }
 

@@ -1,5 +1,5 @@
 //! Invariant: a file whose text a git filter has kept out of the thread is not recorded in clear text,
-//! after a move or a change of attributes, until `cdg add` names it or git's index has it in clear text.
+//! after a move or a change of attributes or settings, until `cdg add` names it or git's index has it in clear text.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -9,6 +9,7 @@ use super::index_editor::IndexEditor;
 use super::provenance::ProvenanceIndex;
 use crate::admission::state::LACKS_FILTERED_PATHS_KEY;
 use crate::admission::{Naming, PathFacts, Provenance};
+use crate::disk::content::FileContent;
 use crate::disk::index::IndexEntry;
 use crate::disk::scan::Scan;
 use crate::error::Result;
@@ -123,25 +124,42 @@ impl Capture {
         self.admit_unfiltered_files(&rules.settings, paths)
     }
 
-    /// Adds a failure to `report` for each file that has lost its filter. `results` say for each
-    /// path whether the conversion changed its bytes.
+    /// Adds a failure to `report` for each file that has lost its filter. `results` have each path, its
+    /// converted content, and whether the conversion changed its bytes.
     pub(super) fn check_filters<'a>(
         &self,
+        settings: &Settings,
         conversion: Conversion,
-        results: impl Iterator<Item = (&'a str, bool)>,
+        results: impl Iterator<Item = (&'a str, &'a FileContent, bool)>,
         report: &mut ConversionReport,
     ) -> Result<()> {
         let (known_paths, mut new_paths) = (self.list_filtered_paths()?, Vec::new());
         let current_paths = BTreeSet::from_iter(report.filtered_paths.clone());
-        for (path, is_changed) in results {
-            if current_paths.contains(path) {
-                new_paths.extend(is_changed.then(|| path.to_owned()));
-            } else if known_paths.contains(path) && !matches!(conversion, Conversion::Smudge) {
-                let reason = "it has lost its git filter; `cdg add` records it in clear text";
-                report.failures.insert(path.to_owned(), reason.to_owned());
+        let (mut lost_paths, mut unconverted_paths) = (Vec::new(), Vec::new());
+        let mut index = IndexEditor::new(&self.database);
+        for (path, content, is_changed) in results {
+            if is_changed && current_paths.contains(path) {
+                new_paths.push(path.to_owned());
+            } else if !known_paths.contains(path) || matches!(conversion, Conversion::Smudge) {
+                continue;
+            } else if !current_paths.contains(path) {
                 report.filtered_paths.push(path.to_owned());
+                lost_paths.push(path.to_owned());
+            } else if index.get_entry(path)?.is_none_or(|old| {
+                // A file that is on disk as it is stored, as in a locked checkout, has no clear text.
+                old.disk_digest != IndexEntry::from_blob(old.blob, old.mode).disk_digest
+                    && old.blob != IndexEntry::new(content).blob
+            }) {
+                unconverted_paths.push(path.to_owned());
             }
         }
+        if let Some(repository) =
+            (self.repository.as_ref()).filter(|_| !unconverted_paths.is_empty())
+        {
+            lost_paths.extend(repository.select_driverless_paths(settings, unconverted_paths)?);
+        }
+        let reason = "it has lost its git filter; `cdg add` records it in clear text";
+        (report.failures).extend(lost_paths.into_iter().map(|path| (path, reason.to_owned())));
         self.add_paths(FILTERED_PATHS_KEY, new_paths)
     }
 }

@@ -16,6 +16,7 @@ mod filtered_files;
 mod fork_rules;
 pub mod git_changes;
 pub(crate) mod hidden_edits;
+mod ignored_inventory;
 pub mod index_editor;
 mod large_values;
 pub mod markers;

@@ -192,6 +192,16 @@ impl Capture {
             };
             all_facts.insert(path.clone(), facts);
         }
+        if (all_facts.values())
+            .any(|facts| facts.naming.is_none() && facts.provenance == Provenance::Unknown)
+        {
+            let removed_files =
+                (self.load_ignored_inventory()?).list_removed_files(self.layout.get_root());
+            for (path, facts) in &mut all_facts {
+                facts.has_private_removal |=
+                    removed_files.may_include(path, statuses[path].metadata.len());
+            }
+        }
         all_facts.extend(index.ignored_moves.iter().map(|path| {
             let facts = PathFacts {
                 is_ignored: true,

@@ -178,6 +178,11 @@ impl Capture {
                 paths: admission.listed_paths.keys().cloned().collect(),
                 submodules: self.list_submodule_states(&rules.settings),
             };
+            // A file that leaves an ignored directory during the scan must stay in the inventory.
+            let old_inventory = is_complete
+                .then(|| self.load_ignored_inventory())
+                .transpose()?;
+            let inventory = (old_inventory.as_ref()).map(|old| old.refresh(self.layout.get_root()));
             let mut scan = scan_tree(
                 self.layout.get_root(),
                 &scope,
@@ -216,6 +221,10 @@ impl Capture {
             delayed_paths.append(&mut self.list_unsettled_inode_moves(&scan)?);
             delayed_paths.append(&mut admission.delayed_paths);
             let has_concurrent_rename = scan.has_concurrent_rename;
+            let inventory = inventory.map(|mut inventory| {
+                inventory.update_roots(self.layout.get_root(), &scan);
+                inventory
+            });
             let state = self.select_changes(scan, &rules, &new_git, delayed_paths)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_snapshot(&new_git)?;
@@ -223,6 +232,7 @@ impl Capture {
                 let is_exhaustive = matches!(scope, Scope::All);
                 return Ok(DiskState {
                     admission,
+                    ignored_inventory: inventory.filter(|new| Some(new) != old_inventory.as_ref()),
                     start_time: is_complete.then_some(start_time),
                     may_have_writer: has_concurrent_rename || !state.unsettled_paths.is_empty(),
                     is_complete,
@@ -480,6 +490,7 @@ impl Capture {
     /// Call this inside the database transaction that spools the changes of `state`.
     pub(super) fn save_index(&self, mut state: DiskState) -> Result<()> {
         self.save_admission(&mut state)?;
+        (state.ignored_inventory.iter()).try_for_each(|new| self.save_ignored_inventory(new))?;
         self.save_hidden_edits(&mut state)?;
         self.save_submodule_removals(&state)?;
         if state.is_complete {

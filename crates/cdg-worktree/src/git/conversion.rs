@@ -156,6 +156,38 @@ impl Repository {
         })
     }
 
+    /// Returns those of `paths` whose filter has no command. Git ignores such an attribute.
+    pub(crate) fn select_driverless_paths(
+        &self,
+        settings: &Settings,
+        paths: Vec<String>,
+    ) -> Result<Vec<String>> {
+        self.select_paths(
+            settings.open_submodules(self),
+            paths,
+            |repository, paths| {
+                let pattern = r"^filter\..*\.(clean|process)$";
+                let commands = repository.query(&["config", "-z", "--get-regexp", pattern, "."])?;
+                let drivers = Vec::from_iter(
+                    commands
+                        .iter()
+                        .flat_map(|text| text.split('\0'))
+                        .filter_map(|item| {
+                            let key = item.split_once('\n')?.0.strip_prefix("filter.")?;
+                            Some(key.rsplit_once('.')?.0)
+                        }),
+                );
+                let arguments = ["check-attr", "-z", "--stdin", "filter"];
+                let output = repository.run(&arguments, &join_fields(paths.iter().copied()))?;
+                let mut names = split_fields(&output).into_iter().skip(2).step_by(3);
+                paths.retain(|_| {
+                    !(names.next().flatten()).is_some_and(|name| drivers.contains(&name))
+                });
+                Ok(())
+            },
+        )
+    }
+
     /// Gives `path`, the side of a path collision, the filter of `claimed_path`. The rule is in
     /// `info/attributes`, so that `git add` does not store the file in clear text either.
     pub(crate) fn copy_filter_attribute(&self, claimed_path: &str, path: &str) -> Result<()> {
