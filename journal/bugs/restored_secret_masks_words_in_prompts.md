@@ -1,13 +1,11 @@
 # After `git stash` or `git restore` of a redacted file, ordinary words in new prompts are replaced by `*` for good
-- Status: open
+- Status: fixed
 - Kind: data loss
-- Known issue: After `git stash` or `git restore` of a redacted file, ordinary words in new prompts are replaced by `*` for good
 - Scripts: `restored_secret_masks_words_in_prompts`
 - Finder: a model that tested secrets and access
 - Trigger: Redact a committed URL such as `postgres://orders_service:PASSWORD@database.internal.example.com/customers`. Git now lists its file as modified; restore or stash it. Send a prompt.
 - Symptom: "Move the ********* table of ************** to the ******** ******** ********", on every replica. The recorded README has all those words. No file is quarantined, and nothing warns.
 - Expected: "Move the customers table of orders_service to the internal postgres database".
-- Cause: crates/cdg-worktree/src/record/redactions/quarantined_text.rs:119-121 adds every 8-byte part from `compute_restored_parts`, without the `remove_matches` step of lines 102-107. Read.
-- Elsewhere: lines 115-118 of that file, and saved_files.rs:44, add fragments without that step too. Replies and tool calls should be affected; not tested.
-- Fix: None yet.
-- Test: the scenario, an expected failure
+- Cause: While a redacted file differed from the recorded one, messages got placeholders for every 8 bytes of its secret, even if a recorded file had them.
+- Fix: A restored file that has the whole secret, and no other part of it, masks only the whole secret. Its parts are masked only while the file may yet be quarantined, and not if a recorded file has them. That check reads every file, so it runs only for a message with a match. The same check now covers the fragments of a redaction that no checkout has applied yet. Subtracting the recorded files alone would still have masked each word of the secret that no file has. The cost: an agent that quotes only a part of an intact secret uploads that part, as it does without the restore.
+- Test: the scenario; `unrecorded_words` has no file with the words, and `edited` has a quarantine

@@ -23,7 +23,10 @@ use cdg_delta::encodings::{find_byte_ranges, list_encodings, visit_decodings};
 use cdg_delta::limits::check_limit;
 use cdg_delta::{BlobId, DecodeError, REDACTION_PLACEHOLDER};
 use cdg_wire::blobs::REMOVAL_ID_PREFIX;
-use cdg_wire::{ClusterId, ClusterIdentity, FINGERPRINT_TEXT_BYTES, Refusal, ShardId, ThreadName};
+use cdg_wire::{
+    ClusterId, ClusterIdentity, FINGERPRINT_TEXT_BYTES, Refusal, ShardId, TextHash, ThreadName,
+    compute_text_hash,
+};
 use serde::{Deserialize, Serialize};
 
 use super::blobs::{read_removal_ids, write_removal_id};
@@ -40,8 +43,6 @@ const PREFIX_BYTES: usize = *FINGERPRINT_TEXT_BYTES.start();
 /// Its code is that of a rolling hash of all its bytes.
 const MAX_PREFIX_CODED_BYTES: usize = 16 << 10;
 const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-
-type TextHash = [u8; 16];
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Fingerprint {
@@ -117,12 +118,6 @@ fn list_rolling_codes(bytes: &[u8], byte_count: usize) -> impl Iterator<Item = u
         (hash >> 48) as u16
     });
     codes.skip(byte_count - 1)
-}
-
-/// The key survives a restore and a change of the cluster secret.
-fn compute_text_hash(cluster: &ClusterId, text: &[u8]) -> TextHash {
-    let key = std::array::from_fn(|index| cluster[index % cluster.len()]);
-    blake3::keyed_hash(&key, text).as_bytes().as_chunks().0[0]
 }
 
 fn build_scope(project: &str, thread: Option<&str>) -> String {
@@ -320,6 +315,21 @@ impl FingerprintSet {
             digest,
             unexpired_digest,
         })
+    }
+
+    /// Lists the texts of `project` whose fingerprints in `shard` were all removed.
+    pub fn list_allowed_hashes(
+        reader: &mut dyn ShardReader,
+        shard: ShardId,
+        project: &str,
+    ) -> Result<BTreeSet<TextHash>, ReadError> {
+        let (fingerprints, _) = read_fingerprints(reader, shard, project, false)?;
+        let [removed, others] = [true, false].map(|is_removed| {
+            let selected =
+                (fingerprints.iter()).filter(|stored| (stored.expiry_ms == 0) == is_removed);
+            BTreeSet::from_iter(selected.map(|stored| stored.hash))
+        });
+        Ok(&removed - &others)
     }
 
     /// Lists the projects that have an active fingerprint or an unfinished sweep.

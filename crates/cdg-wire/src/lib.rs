@@ -32,6 +32,7 @@ mod server_frame;
 mod shared_parents;
 pub mod slicing;
 mod summary;
+mod text_hash;
 pub mod timeline;
 mod upload;
 mod uploaders;
@@ -63,6 +64,7 @@ pub use request::{Request, Response, ThreadSummary};
 pub use restoration::Restoration;
 pub use server_frame::{ClientDecoder, FailoverHint, ServerEncoder, ServerFrame, SessionInfo};
 pub use summary::RunSummary;
+pub use text_hash::{AllowedHashes, TextHash, compute_text_hash};
 pub use upload::{
     ContentHash, Upload, ValidUpload, compute_content_hash, is_live_size, list_blobs,
 };

@@ -45,6 +45,10 @@ pub enum Error {
     NotRecorded { path: String, reason: String },
     #[error("{0:?} has an unrecorded edit between conflict markers; delete the markers first")]
     EditedMarkers(String),
+    #[error(
+        "a message has a fragment of a redacted text that was not compared with the recorded files"
+    )]
+    UncheckedFragments,
     #[error("{0:?} is being written; close it first")]
     OpenFile(String),
     #[error("cannot convert {path:?}: {reason}")]

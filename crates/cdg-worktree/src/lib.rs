@@ -15,6 +15,7 @@
 mod admission;
 mod agent_trace;
 pub mod agents;
+mod allowed_texts;
 mod attribution;
 mod automatic;
 mod blob_collection;

@@ -18,7 +18,7 @@ use cdg_client::{ErasedDigest, FRAGMENT_BYTES, find_digest_matches};
 use cdg_delta::REDACTION_PLACEHOLDER;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{IoContext, Result};
+use crate::error::{Error, IoContext, Result};
 use crate::layout::Layout;
 use crate::state_files::{generate_id, list_names, replace_file};
 
@@ -126,6 +126,10 @@ pub struct QuarantineDigests {
     files: Vec<DigestFile>,
     /// Fragments of redacted texts whose files may yet be quarantined.
     pending_fragments: Vec<ErasedDigest>,
+    /// Whether `pending_fragments` lacks those that a recorded file has.
+    is_pending_checked: bool,
+    /// Redacted texts that have returned to a file.
+    whole_texts: Vec<ErasedDigest>,
 }
 
 impl QuarantineDigests {
@@ -153,19 +157,48 @@ impl QuarantineDigests {
         self.pending_fragments.extend(fragments);
     }
 
+    pub fn add_whole_texts(&mut self, texts: Vec<ErasedDigest>) {
+        self.whole_texts.extend(texts);
+    }
+
+    /// Removes the pending fragments that `content` has, because a thread records it.
+    pub fn remove_pending_matches(&mut self, content: &[u8]) {
+        let matches = find_digest_matches(&self.pending_fragments, content).into_iter();
+        for index in BTreeSet::from_iter(matches.map(|(index, _)| index))
+            .into_iter()
+            .rev()
+        {
+            self.pending_fragments.swap_remove(index);
+        }
+    }
+
+    pub fn mark_pending_checked(&mut self) {
+        self.is_pending_checked = true;
+    }
+
     /// Lists the quarantined byte ranges of `content`. They may overlap.
     pub fn find_ranges(&self, content: &[u8]) -> Vec<Range<usize>> {
         let entries = self.files.iter().flat_map(|file| &file.entries);
         let digests = entries.map(|entry| &entry.digest);
-        let matches = find_digest_matches(digests.chain(&self.pending_fragments), content);
+        let digests = digests
+            .chain(&self.pending_fragments)
+            .chain(&self.whole_texts);
+        let matches = find_digest_matches(digests, content);
         matches.into_iter().map(|(_, range)| range).collect()
     }
 
-    pub fn mask_text<'a>(&self, text: &'a str) -> Cow<'a, str> {
-        match &self.find_ranges(text.as_bytes())[..] {
+    /// Fails with [`Error::UncheckedFragments`] if the result may depend on that check, which is too
+    /// slow to precede every message.
+    pub fn mask_text<'a>(&self, text: &'a str) -> Result<Cow<'a, str>> {
+        if !self.is_pending_checked
+            && !find_digest_matches(&self.pending_fragments, text.as_bytes()).is_empty()
+        {
+            return Err(Error::UncheckedFragments);
+        }
+        Ok(match &self.find_ranges(text.as_bytes())[..] {
             [] => text.into(),
             ranges => mask_byte_ranges(text, ranges).into(),
-        }
+        })
     }
 
     /// Removes the digests of what `content` has, after `cdg add` has recorded it.

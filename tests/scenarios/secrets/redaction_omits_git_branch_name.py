@@ -5,7 +5,7 @@ branch of the thread has it instead.
 """
 
 # /// cases
-# default = { duration_s = 10, failure = 'got status 0 and .*is_on_node.: True' }
+# default = { duration_s = 10 }
 # ///
 
 from support.case import IS_CONTROL, list_files_containing, run_check, wait_until

@@ -134,12 +134,7 @@ impl FileRange {
             if document.find_file(version, path)?.is_some()
                 && !document.read_file_bytes(version, path)?.is_empty()
             {
-                let mut part = self.locate_range_at(document, version, path, false)?;
-                (found.redaction.ranges).append(&mut part.redaction.ranges);
-                (found.redaction.blobs).append(&mut part.redaction.blobs);
-                (found.redaction.blob_ranges).append(&mut part.redaction.blob_ranges);
-                found.paths.append(&mut part.paths);
-                found.origin_threads.append(&mut part.origin_threads);
+                found.append(self.locate_range_at(document, version, path, false)?);
             }
         }
         Ok(found)

@@ -1,5 +1,6 @@
 //! Erases text, a range, a message or a blob in the threads on this disk and on the cluster.
 
+mod allowed_texts;
 mod file_range;
 mod project;
 mod redactor;
@@ -17,12 +18,14 @@ use cdg_server::redaction::ThreadReport;
 use cdg_wire::ThreadName;
 use cdg_worktree::{Layout, QUARANTINE_ADVICE, Worktree};
 
+use self::allowed_texts::set_forms_allowed;
+pub use self::allowed_texts::{allow_text, refresh_allowed_texts};
 pub use self::file_range::FileRange;
 use self::redactor::Redactor;
 pub use self::report::{MatchedThread, Report};
 pub use self::request::{Request, Target};
 use self::syncing::{DownloadStatus, StoredThread};
-use self::text_parts::split_text;
+use self::text_parts::{list_forms, list_parts};
 use crate::NoticeHandler;
 
 /// Erases the target of `request` in `store`, which belongs to the working directory `layout`, if any.
@@ -44,22 +47,18 @@ pub fn redact_target(
     Ok(redactor.report)
 }
 
-/// Stops the cluster from erasing the text of `request` in the later uploads of `project`.
-pub fn allow_text(project: &str, request: Request, notify: NoticeHandler<'_>) -> Result<()> {
-    let redactor = Redactor::new(request, notify);
-    let text = redactor
-        .request
-        .get_text()
-        .context("only text can be allowed")?;
-    redactor.remove_fingerprints(project, text)
-}
-
 impl Redactor<'_> {
     fn redact_project(&mut self, store: Store, layout: Option<Layout>) -> Result<()> {
         if let Some(layout) = &layout {
             self.visit_worktrees(layout, |worktree| {
                 Ok(worktree.record_changes().map(|_| Vec::new())?)
             })?;
+        }
+        self.check_role(store.get_thread())?;
+        if let Some(layout) = &layout {
+            if let Some(text) = self.request.get_text().filter(|_| !self.request.is_dry_run) {
+                set_forms_allowed(layout, text, false)?;
+            }
             self.redact_running_calls(layout)?;
         }
         if let Target::Range(range) = &mut self.request.target {
@@ -84,14 +83,14 @@ impl Redactor<'_> {
         self.update_files(layout.as_ref());
         let mut has_fingerprint = false;
         if let Some(text) = project_text {
-            let (project, parts) = (name.get_project(), split_text(&text));
+            let (project, parts) = (name.get_project(), list_parts(&text));
             if self.request.is_detached
                 && let Some(is_started) = self.start_sweep(project, &parts)
             {
                 has_fingerprint = is_started;
             } else {
                 for part in parts {
-                    has_fingerprint |= self.redact_remote_threads(part, project, &threads);
+                    has_fingerprint |= self.redact_remote_threads(&part, project, &threads);
                 }
             }
         } else if let Some(thread) = threads.first() {
@@ -219,8 +218,10 @@ impl Redactor<'_> {
             _ => self.request.get_text().cloned(),
         };
         if let Some(text) = text.filter(|text| !text.is_empty()) {
-            self.report.running_call_count =
-                layout.redact_spooled_events(&text, self.request.is_dry_run)?;
+            for form in list_forms(&text) {
+                self.report.running_call_count +=
+                    layout.redact_spooled_events(&form, self.request.is_dry_run)?;
+            }
         }
         Ok(())
     }
@@ -289,7 +290,11 @@ impl Redactor<'_> {
         let mut replica = Replica::from_store(thread.store.clone(), &get_default_author())?;
         let mut found = Occurrences::default();
         match &self.request.target {
-            Target::Text(text) => found = replica.get_document().search_text(text)?,
+            Target::Text(text) => {
+                for form in list_forms(text) {
+                    found.append(replica.get_document().search_text(&form)?);
+                }
+            }
             Target::Range(range) => {
                 found = range.locate_occurrences(replica.get_document())?;
                 let describe_thread = |thread| {

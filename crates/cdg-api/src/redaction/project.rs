@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cdg_client::sync::{RequestClient, SyncError};
 use cdg_client::{Replica, Store};
 use cdg_core::Redaction;
@@ -18,10 +18,11 @@ use cdg_server::redaction::{
 use cdg_wire::{FINGERPRINT_TEXT_BYTES, ThreadName, Version};
 use cdg_worktree::Layout;
 
+use super::allowed_texts::fetch_settings;
 use super::redactor::Redactor;
 use super::request::Target;
 use super::syncing::{DownloadStatus, StoredThread};
-use super::text_parts::split_text;
+use super::text_parts::{list_forms, list_parts};
 
 const MAX_ANNOUNCED_THREAD_COUNT: usize = 1000;
 /// The secret is served during the search for replacements, so that ends after this time.
@@ -55,6 +56,18 @@ impl Redactor<'_> {
         let server = (self.request.server.clone())
             .context("no server is set; pass --server, or --thread-only")?;
         Ok(RequestClient::new(server, self.request.timeout)?)
+    }
+
+    /// Fails if the cluster answers that it would refuse the redaction, and with it every later delta
+    /// of this store. Without an answer the local erasure proceeds, as it does offline.
+    pub(super) fn check_role(&self, thread: &str) -> Result<()> {
+        let server = (self.request.server.as_ref()).filter(|_| !self.request.is_dry_run);
+        let refusal =
+            match server.map(|server| fetch_settings(server, thread, self.request.timeout)) {
+                Some(Ok(settings)) => settings.refusal,
+                Some(Err(_)) | None => None,
+            };
+        refusal.map_or(Ok(()), |reason| bail!("nothing was erased: {reason}"))
     }
 
     /// Returns whether every node withholds a fingerprinted text until its sweep. Release 0.3.1 serves it,
@@ -120,8 +133,8 @@ impl Redactor<'_> {
                 false => ControlFlow::Continue(()),
             }
         };
-        for part in split_text(&text) {
-            let search = Search::new(name.get_project(), part, true);
+        for part in list_parts(&text) {
+            let search = Search::new(name.get_project(), &part, true);
             let skipped_threads = std::slice::from_ref(&name);
             poll_project_search(
                 &mut client,
@@ -143,7 +156,7 @@ impl Redactor<'_> {
 
     /// Gives the cluster the fingerprints of `parts`, which starts its sweep. Returns whether all were set,
     /// or `None` if the cluster may serve the text until a search has erased it.
-    pub(super) fn start_sweep(&mut self, project: &str, parts: &[&str]) -> Option<bool> {
+    pub(super) fn start_sweep(&mut self, project: &str, parts: &[String]) -> Option<bool> {
         let result = (parts.iter()).try_for_each(|part| self.add_fingerprint(project, None, part));
         if result.is_ok() && !self.is_text_withheld() {
             (self.notify)(
@@ -279,7 +292,9 @@ impl Redactor<'_> {
             Some(thread) => client.add_thread_fingerprint(thread, text)?,
             None => client.set_fingerprint(project, text, true)?,
         }
-        if (self.request.get_text()).is_none_or(|whole| whole.ends_with(text)) {
+        if (self.request.get_text())
+            .is_none_or(|whole| list_parts(whole).pop().as_deref() == Some(text))
+        {
             if thread.is_none() && self.is_text_withheld() {
                 (self.notify)("The cluster no longer serves the text, and has started to erase it");
             }
@@ -305,7 +320,7 @@ impl Redactor<'_> {
             && !self.request.is_dry_run
         {
             let name: ThreadName = thread.store.get_thread().parse()?;
-            let result = (split_text(text).into_iter())
+            let result = (list_parts(text).iter())
                 .try_for_each(|part| self.add_fingerprint(name.get_project(), Some(&name), part));
             let has_fingerprint = result.is_ok();
             (self.report.failures).extend(result.err().map(describe_fingerprint_error));
@@ -317,10 +332,10 @@ impl Redactor<'_> {
     /// Stops the cluster from erasing `text` in the later uploads of any thread of `project`.
     pub(super) fn remove_fingerprints(&self, project: &str, text: &str) -> Result<()> {
         // Release 0.3.1 gives a text of up to 256 KiB one fingerprint.
-        let mut texts = BTreeSet::from_iter(split_text(text).into_iter().chain([text]));
+        let mut texts = BTreeSet::from_iter(list_parts(text).into_iter().chain(list_forms(text)));
         texts.retain(|text| FINGERPRINT_TEXT_BYTES.contains(&text.len()));
         for text in texts {
-            (self.connect_client()?).set_fingerprint(project, text, false)?;
+            (self.connect_client()?).set_fingerprint(project, &text, false)?;
         }
         (self.notify)("Later uploads may contain the text");
         Ok(())

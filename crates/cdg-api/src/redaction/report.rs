@@ -52,7 +52,15 @@ impl Report {
             }
         }
         let has_match = report.character_count > 0 || report.blob_count > 0;
-        if has_match && (is_new || self.threads.iter().all(|known| known.thread != thread)) {
+        if let Some(known) = self
+            .threads
+            .iter_mut()
+            .find(|known| !is_new && known.thread == thread)
+        {
+            // Another form or part of the text may be in other files.
+            known.paths.extend(report.paths);
+            known.messages.extend(report.messages);
+        } else if has_match {
             self.character_count += report.character_count;
             self.blob_count += report.blob_count;
             self.threads.push(MatchedThread {

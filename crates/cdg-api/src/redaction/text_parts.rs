@@ -1,4 +1,4 @@
-//! Divides a long text into parts that each fit in a fingerprint and in a request to a node.
+//! Lists the forms of a text, in parts that each fit in a fingerprint and in a request to a node.
 
 /// The most JSON of one part. A request has 256 KiB, and other fields.
 const MAX_PART_BYTES: usize = 192 << 10;
@@ -11,8 +11,31 @@ fn count_json_bytes(character: char) -> usize {
     }
 }
 
+/// Lists `text` as it is, with LF and with CRLF, because git and editors convert line endings.
+pub(super) fn list_forms(text: &str) -> Vec<String> {
+    let lf_text = text.replace("\r\n", "\n");
+    let mut forms = vec![text.to_owned()];
+    for form in [lf_text.replace('\n', "\r\n"), lf_text] {
+        if !forms.contains(&form) {
+            forms.push(form);
+        }
+    }
+    forms
+}
+
+/// Lists the distinct parts of all forms of `text`.
+pub(super) fn list_parts(text: &str) -> Vec<String> {
+    let (forms, mut known_parts) = (list_forms(text), std::collections::HashSet::new());
+    let parts = forms.iter().flat_map(|form| split_text(form));
+    Vec::from_iter(
+        parts
+            .filter(|part| known_parts.insert(*part))
+            .map(str::to_owned),
+    )
+}
+
 /// The parts have about equal sizes, so that none is short enough to occur by chance.
-pub(super) fn split_text(text: &str) -> Vec<&str> {
+fn split_text(text: &str) -> Vec<&str> {
     let total_bytes: usize = text.chars().map(count_json_bytes).sum();
     let part_count = total_bytes.div_ceil(MAX_PART_BYTES);
     let (mut parts, mut start, mut json_bytes) = (Vec::new(), 0, 0);

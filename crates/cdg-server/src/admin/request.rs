@@ -30,6 +30,8 @@ pub(crate) enum AdminRequest {
     PollSearch(SearchPoll),
     /// Needs only a role in the project.
     SearchBlobs(BlobQuery),
+    /// Needs only the read role for this thread.
+    ReadRedactionSettings(String),
     /// Needs only the read role for its thread.
     HeadView(HeadViewRequest),
     /// See [`crate::forwarding::ProbeResponder`].

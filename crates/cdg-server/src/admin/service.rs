@@ -60,6 +60,7 @@ impl AdminService {
                 | AdminRequest::ReadAudit(_)
                 | AdminRequest::PollSearch(_)
                 | AdminRequest::SearchBlobs(_)
+                | AdminRequest::ReadRedactionSettings(_)
                 | AdminRequest::HeadView(_)
         ) && !identity.has_role(ALL_PROJECTS, AccessRole::Admin)
         {
@@ -140,6 +141,9 @@ impl AdminService {
             }
             AdminRequest::SearchBlobs(query) => {
                 encode_json(self.redaction.search_blobs(identity, query).await?)
+            }
+            AdminRequest::ReadRedactionSettings(thread) => {
+                encode_json(self.redaction.read_settings(identity, &thread).await?)
             }
             AdminRequest::Scan(request) => {
                 // Thread data sorts before the audit events and the tokens.

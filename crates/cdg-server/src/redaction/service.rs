@@ -14,6 +14,7 @@ use super::blobs::{BlobPage, BlobQuery, BlobSearch};
 use super::on_demand::OnDemandScan;
 use super::scanner::ScanContext;
 use super::searches::Searches;
+use super::settings::{RedactionSettings, read_settings};
 use super::wire::{SearchPoll, SearchProgress};
 use crate::config::Config;
 use crate::inbox::Inbox;
@@ -23,6 +24,7 @@ use crate::worker::WorkerCommandFactory;
 const INDEX_SCAN_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct RedactionService {
+    context: Arc<ScanContext>,
     searches: Arc<Searches>,
     background: Arc<BackgroundScan>,
     on_demand: Arc<OnDemandScan>,
@@ -42,8 +44,13 @@ impl RedactionService {
         let blobs = BlobSearch::new(context.clone());
         let on_demand = Arc::new(OnDemandScan::new(context.clone()));
         runtime.spawn(on_demand.clone().scan_forever());
-        runtime.spawn(background.clone().scan_forever(context, searches.clone()));
+        runtime.spawn(
+            background
+                .clone()
+                .scan_forever(context.clone(), searches.clone()),
+        );
         Arc::new(Self {
+            context,
             searches,
             background,
             on_demand,
@@ -96,6 +103,14 @@ impl RedactionService {
         query: BlobQuery,
     ) -> Result<BlobPage, Refusal> {
         self.blobs.search_page(identity, query).await
+    }
+
+    pub async fn read_settings(
+        &self,
+        identity: &Identity,
+        thread: &str,
+    ) -> Result<RedactionSettings, Refusal> {
+        read_settings(&self.context, identity, thread).await
     }
 
     pub async fn poll_search(

@@ -602,7 +602,7 @@ impl SessionWriter<'_, '_> {
         {
             return Ok(message);
         }
-        let text = self.quarantine_digests.mask_text(text);
+        let text = self.quarantine_digests.mask_text(text)?;
         let (chunk, rest) = split_chunk(&text);
         let message = self
             .transaction
@@ -612,7 +612,7 @@ impl SessionWriter<'_, '_> {
     }
 
     pub fn extend_message(&mut self, message: DeltaId, text: &str) -> Result<()> {
-        self.write_chunks(message, &self.quarantine_digests.mask_text(text))
+        self.write_chunks(message, &self.quarantine_digests.mask_text(text)?)
     }
 
     fn write_chunks(&mut self, message: DeltaId, mut text: &str) -> Result<()> {

@@ -10,6 +10,7 @@ use cdg_client::sync::ServerConfig;
 use cdg_delta::BlobId;
 use cdg_graph::DeltaId;
 use cdg_wire::ThreadName;
+use cdg_worktree::Layout;
 
 use super::StoreArgument;
 use crate::worktree::output::{escape_controls, format_json};
@@ -42,7 +43,7 @@ pub struct Arguments {
     /// With --text: search only this thread, not all threads of its project
     #[arg(long, requires = "text")]
     thread_only: bool,
-    /// With --text: erase nothing, and stop the cluster from erasing TEXT in later uploads
+    /// With --text: erase nothing, and stop erasing TEXT in later edits, messages and uploads
     #[arg(long, requires = "text", conflicts_with_all = ["thread_only", "dry_run", "json"])]
     allow: bool,
     /// With --text: return once the cluster has stopped serving TEXT, before it is erased there
@@ -62,7 +63,7 @@ struct TargetArguments {
     /// Erase TEXT from the whole project; "-" reads it from stdin, to keep it out of shell history
     #[arg(long, allow_hyphen_values = true)]
     text: Option<String>,
-    /// Erase a range of this file, counted in bytes if it is binary
+    /// Erase a range of this file, counted in bytes if it is binary; with --store, its path in the thread
     #[arg(long)]
     path: Option<String>,
     /// Erase the text of this message
@@ -74,7 +75,7 @@ struct TargetArguments {
 }
 
 impl Arguments {
-    fn read_target(&self) -> Result<Target> {
+    fn read_target(&self, layout: Option<&Layout>) -> Result<Target> {
         let TargetArguments {
             text,
             path,
@@ -86,7 +87,10 @@ impl Arguments {
             Target::Text(text.trim_end_matches(['\r', '\n']).to_owned())
         } else if let Some(path) = path {
             Target::Range(FileRange::new(
-                path.clone(),
+                match layout {
+                    Some(layout) => layout.get_thread_path(path.as_ref())?,
+                    None => path.clone(),
+                },
                 self.offset,
                 self.length,
                 self.version.clone(),
@@ -102,8 +106,9 @@ impl Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    let (store, layout) = arguments.store.open_store()?;
     let request = Request {
-        target: arguments.read_target()?,
+        target: arguments.read_target(layout.as_ref())?,
         server: ServerConfig::find(arguments.server.as_deref())?,
         timeout: Duration::from_millis(arguments.timeout_ms),
         is_thread_only: arguments.thread_only,
@@ -111,10 +116,14 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         is_detached: arguments.no_wait,
     };
     let print_notice = |notice: &str| eprintln!("{}", escape_controls(notice));
-    let (store, layout) = arguments.store.open_store()?;
     if arguments.allow && matches!(request.target, Target::Text(_)) {
         let thread: ThreadName = store.get_thread().parse()?;
-        allow_text(thread.get_project(), request, &print_notice)?;
+        allow_text(
+            thread.get_project(),
+            layout.as_ref(),
+            request,
+            &print_notice,
+        )?;
         return Ok(ExitCode::SUCCESS);
     }
     let report = redact_target(store, layout, request, &print_notice)?;

@@ -6,6 +6,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use cdg_api::redaction::refresh_allowed_texts;
 use cdg_client::Store;
 use cdg_client::sync::{
     Cause, ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until,
@@ -214,6 +215,14 @@ pub fn run_sync(arguments: &SyncArguments) -> Result<()> {
     if worktree.is_copy()? {
         // The second sync reports a failure, after the changes are saved.
         worktree.sync_thread(sync_store).ok();
+    }
+    if worktree.get_store().get_redaction_count()? > 0
+        && let Ok(Some(server)) = ServerConfig::find(arguments.transfer.server.server.as_deref())
+    {
+        // It must precede the recording, and leave most of the timeout to the sync.
+        let timeout =
+            (arguments.transfer.get_total_timeout()).map_or(Duration::MAX, |total| total / 4);
+        refresh_allowed_texts(worktree.get_layout(), &server, timeout)?;
     }
     let unsettled_paths = match worktree.record_before_download(WRITE_TIMEOUT) {
         // Damage has removed the base of an edited file.

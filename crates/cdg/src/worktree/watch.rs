@@ -3,12 +3,16 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use cdg_api::redaction::refresh_allowed_texts;
+use cdg_client::Store;
 use cdg_client::sync::ServerConfig;
 use cdg_worktree::{Layout, QUARANTINE_ADVICE, WatchEvent, watch_repository};
 use serde_json::{Value, json};
 
 use super::output::{FormatArguments, format_count};
 use super::sync::{ServerArguments, format_pending_transcripts, format_rename_notice};
+
+const ALLOWED_TEXTS_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct WatchArguments {
@@ -25,6 +29,16 @@ pub fn run_watch(arguments: WatchArguments) -> Result<()> {
     let servers = arguments.server.server.as_deref();
     let has_server = ServerConfig::find(servers)?.is_some();
     let layout = super::discover_layout()?;
+    if has_server {
+        let (layout, servers) = (layout.clone(), servers.map(str::to_owned));
+        std::thread::spawn(move || {
+            loop {
+                std::thread::sleep(ALLOWED_TEXTS_INTERVAL);
+                // The watcher reports a failure of the store or of the configuration.
+                poll_allowed_texts(&layout, servers.as_deref()).ok();
+            }
+        });
+    }
     let mut report_event = |event: WatchEvent<'_>| {
         let (directory, mut value, mut line) = describe_event(event, has_server);
         if let Some(root) = directory.map(Layout::get_root) {
@@ -46,6 +60,17 @@ pub fn run_watch(arguments: WatchArguments) -> Result<()> {
         idle_timeout,
         &mut report_event,
     )?)
+}
+
+/// Follows the `cdg redact --allow` of other repositories, if this one has erased any text.
+fn poll_allowed_texts(layout: &Layout, servers: Option<&str>) -> Result<()> {
+    let layout = Layout::discover(layout.get_root())?;
+    if Store::open_existing(&layout.get_store_directory())?.get_redaction_count()? > 0
+        && let Some(server) = ServerConfig::find(servers)?
+    {
+        refresh_allowed_texts(&layout, &server, ALLOWED_TEXTS_INTERVAL)?;
+    }
+    Ok(())
 }
 
 /// Returns the directory of `event`, and its JSON and text forms.

@@ -1,6 +1,7 @@
 //! Searches imported and binary files for a text, in any common encoding.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use cdg_delta::encodings::{
@@ -109,7 +110,7 @@ impl<S: Source> Document<S> {
         selection: &mut Selection,
         occurrences: &mut Occurrences,
     ) -> Result<()> {
-        let patterns = list_encodings(pattern);
+        let (patterns, mut binary_matches) = (list_encodings(pattern), Vec::new());
         self.visit_blobs(
             skipped_blobs,
             occurrences,
@@ -124,15 +125,68 @@ impl<S: Source> Document<S> {
                         continue;
                     }
                     occurrences.paths.insert(blob_use.path.clone());
-                    let blob_ranges = ranges.iter().map(|range| BlobRange {
-                        blob,
-                        is_text: false,
-                        offset: range.start as u32,
-                        length: range.len() as u32,
-                    });
-                    occurrences.redaction.blob_ranges.extend(blob_ranges);
+                    binary_matches.push(BinaryRanges::new(blob, content, ranges.clone()));
                 }
             },
-        )
+        )?;
+        for ranges in binary_matches {
+            (occurrences.redaction.blob_ranges).extend(self.select_blob_ranges(ranges)?);
+        }
+        Ok(())
+    }
+
+    /// All ranges of one blob must have one unit, because each kind of erasure moves the offsets of the
+    /// other. Imported text and the host count the scalars of UTF-8, so a first range does too.
+    pub(super) fn select_blob_ranges(&mut self, ranges: BinaryRanges) -> Result<Vec<BlobRange>> {
+        let blob = ranges.blob;
+        let mut erased = self.loader.source.list_blob_ranges(blob)?;
+        erased.extend(
+            self.index
+                .redactions
+                .blob_ranges
+                .get(&blob)
+                .into_iter()
+                .flatten(),
+        );
+        let is_text = match erased.is_empty() {
+            true => !ranges.is_ascii,
+            false => erased.iter().any(|range| range.is_text),
+        };
+        let (is_text, ranges) = match ranges.scalars.filter(|_| is_text) {
+            Some(scalars) => (true, scalars),
+            None => (false, ranges.bytes),
+        };
+        Ok(Vec::from_iter(ranges.into_iter().map(|range| BlobRange {
+            blob,
+            is_text,
+            offset: range.start,
+            length: range.len() as u32,
+        })))
+    }
+}
+
+/// Parts of the current content of a binary file, in both units.
+pub(super) struct BinaryRanges {
+    blob: BlobId,
+    is_ascii: bool,
+    bytes: Vec<Range<u32>>,
+    /// `None` unless the content is UTF-8.
+    scalars: Option<Vec<Range<u32>>>,
+}
+
+impl BinaryRanges {
+    /// `ranges` are sorted ranges of the bytes of `content`.
+    pub fn new(blob: BlobId, content: &[u8], ranges: Vec<Range<usize>>) -> Self {
+        Self {
+            blob,
+            is_ascii: content.is_ascii(),
+            bytes: Vec::from_iter(
+                ranges
+                    .iter()
+                    .map(|range| range.start as u32..range.end as u32),
+            ),
+            scalars: (str::from_utf8(content).ok())
+                .map(|text| convert_to_scalars(text, ranges).collect()),
+        }
     }
 }

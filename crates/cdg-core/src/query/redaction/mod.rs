@@ -21,6 +21,7 @@ use std::sync::Arc;
 use cdg_delta::{BlobId, BlobRange, Run, TextRange};
 use cdg_graph::DeltaId;
 
+use self::blob_search::BinaryRanges;
 pub use self::remnants::Remnant;
 use self::replacements::SecretForms;
 use self::selection::Selection;
@@ -83,6 +84,21 @@ pub struct Occurrences {
     pub gaps: BTreeSet<SearchGap>,
     /// The blobs that the search has read, with or without a match.
     pub searched_blobs: SearchedBlobs,
+}
+
+impl Occurrences {
+    /// Adds the result of another search of the same thread.
+    pub fn append(&mut self, mut other: Self) {
+        self.redaction.ranges.append(&mut other.redaction.ranges);
+        self.redaction.blobs.append(&mut other.redaction.blobs);
+        (self.redaction.blob_ranges).append(&mut other.redaction.blob_ranges);
+        self.paths.append(&mut other.paths);
+        self.messages.append(&mut other.messages);
+        self.origin_threads.append(&mut other.origin_threads);
+        (self.reused_blob_ranges).append(&mut other.reused_blob_ranges);
+        self.gaps.append(&mut other.gaps);
+        self.searched_blobs.extend(other.searched_blobs);
+    }
 }
 
 /// Something that may still hold the text after the redaction.
@@ -217,10 +233,8 @@ impl<S: Source> Document<S> {
             occurrences.redaction.blobs.push(blob);
             return Ok(occurrences);
         }
-        let (end, byte_count) = (
-            offset.saturating_add(length),
-            self.read_file_bytes(version, path)?.len() as u64,
-        );
+        let content = self.read_file_bytes(version, path)?;
+        let (end, byte_count) = (offset.saturating_add(length), content.len() as u64);
         if end > byte_count {
             return Err(Error::OffsetPastEnd {
                 offset: end,
@@ -228,12 +242,9 @@ impl<S: Source> Document<S> {
                 unit: Unit::Utf8,
             });
         }
-        occurrences.redaction.blob_ranges.push(BlobRange {
-            blob,
-            is_text: false,
-            offset: offset as u32,
-            length: length as u32,
-        });
+        let ranges = Vec::from_iter(std::iter::once(offset as usize..end as usize));
+        let ranges = BinaryRanges::new(blob, &content, ranges);
+        occurrences.redaction.blob_ranges = self.select_blob_ranges(ranges)?;
         Ok(occurrences)
     }
 

@@ -68,7 +68,7 @@ impl<S: Source> Document<S> {
         Ok(occurrences)
     }
 
-    /// Lists every path and branch name. The file tree must be at the version of all deltas.
+    /// Lists every path and branch name, also those of git. The file tree must be at the version of all deltas.
     pub(super) fn list_names(&self) -> Vec<Arc<str>> {
         let records = self.index.files.list_records().iter();
         let paths = records.flat_map(|record| record.path.list_values()).chain(
@@ -76,6 +76,9 @@ impl<S: Source> Document<S> {
                 .list_imported_files()
                 .map(|(_, entry)| &entry.path),
         );
-        paths.cloned().chain(self.list_branches()).collect()
+        let git_records = self.index.git_records.iter();
+        let git_branches = git_records.filter_map(|(_, record)| record.git_branch.as_ref());
+        let names = paths.chain(git_branches).cloned();
+        names.chain(self.list_branches()).collect()
     }
 }

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cdg_client::{Document, Replica};
-use cdg_delta::{BlobId, REDACTION_PLACEHOLDER, redact_blob};
+use cdg_delta::{BlobId, REDACTION_PLACEHOLDER, list_redacted_parts, redact_blob};
 use cdg_graph::DeltaId;
 
 use self::file::{RedactedFile, Secrets, decode_content, edit_content, mask_occurrences};
@@ -26,6 +26,7 @@ use self::secrets::Evidence;
 use super::Recorder;
 use super::files::read_content;
 use super::state::RecorderState;
+use crate::allowed_texts::AllowedTexts;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::git_records::find_first_import;
@@ -109,7 +110,8 @@ impl Recorder<'_> {
         old_blobs: &BTreeMap<String, BlobId>,
     ) -> Result<(Vec<FileChange>, Vec<String>)> {
         let mut changes = changes.to_vec();
-        self.mask_restored_files(base, &mut changes, old_blobs)?;
+        let allowed = AllowedTexts::load(self.capture.get_layout())?;
+        self.mask_restored_files(base, &mut changes, old_blobs, &allowed)?;
         let document = self.replica.get_document();
         let mut paths = BTreeSet::from_iter(changes.iter().map(|change| change.path.clone()));
         if !is_base_current {
@@ -130,7 +132,8 @@ impl Recorder<'_> {
             store: self.replica.get_store(),
             old_blobs,
         };
-        let secrets = evidence.recover_secrets(&mut files, &changes)?;
+        let mut secrets = evidence.recover_secrets(&mut files, &changes)?;
+        secrets.retain(|secret| !allowed.contains(String::from_iter(secret)));
         for (path, file) in &mut files {
             if is_base_current || self.state.quarantine.is_released(path) {
                 file.mark_verified();
@@ -149,6 +152,7 @@ impl Recorder<'_> {
         base: &[DeltaId],
         changes: &mut [FileChange],
         old_blobs: &BTreeMap<String, BlobId>,
+        allowed: &AllowedTexts,
     ) -> Result<()> {
         let (store, document) = (
             self.replica.get_store().clone(),
@@ -167,7 +171,12 @@ impl Recorder<'_> {
                 continue;
             };
             let blob = BlobId::compute(&content.bytes);
-            let ranges = Some(store.list_blob_ranges(blob)?).filter(|ranges| !ranges.is_empty());
+            let mut ranges = store.list_blob_ranges(blob)?;
+            ranges.retain(|range| {
+                let parts = list_redacted_parts(&content.bytes, std::slice::from_ref(range));
+                !parts.iter().any(|part| allowed.contains(part))
+            });
+            let ranges = Some(ranges).filter(|ranges| !ranges.is_empty());
             let masked_blob = ranges.and_then(|ranges| redact_blob(blob, &content.bytes, &ranges));
             let is_redacted =
                 masked_blob.is_some() || redacted_paths.contains(&change.path.as_str().into());
@@ -188,6 +197,7 @@ impl Recorder<'_> {
                 MIN_DISTINCTIVE_LENGTH,
                 content.as_text().unwrap_or_default(),
             );
+            let texts = texts.filter(|text| !allowed.contains(text));
             let secrets = texts.map(|text| text.chars().collect()).collect();
             mask_distinctive_secrets(document, base, &secrets, std::slice::from_mut(change))?;
         }
@@ -239,7 +249,10 @@ impl Recorder<'_> {
                 secrets.extend(input.split_once('\n').map(|(_, input)| input.to_owned()));
             }
         }
-        secrets.retain(|secret| !secret.trim_matches(REDACTION_PLACEHOLDER).is_empty());
+        let allowed = AllowedTexts::load(self.capture.get_layout())?;
+        secrets.retain(|secret| {
+            !secret.trim_matches(REDACTION_PLACEHOLDER).is_empty() && !allowed.contains(secret)
+        });
         // In this order, a text precedes its prefixes.
         (secrets.iter().rev())
             .try_for_each(|secret| database.redact_events(secret, false).map(drop))

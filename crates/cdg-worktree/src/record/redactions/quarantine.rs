@@ -170,7 +170,7 @@ impl Recorder<'_> {
     }
 
     /// Reads the file at `path` in the form in which it is recorded, if git can convert it.
-    fn read_disk_content(&self, path: &str) -> Result<Option<FileContent>> {
+    pub(super) fn read_disk_content(&self, path: &str) -> Result<Option<FileContent>> {
         let root = self.capture.get_layout().get_root();
         if !root.try_exists().add_context("read", root)? {
             return Ok(None);

@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 
 use cdg_client::find_digest_matches;
+use cdg_graph::DeltaId;
 
 use super::remnants::RemnantText;
 use crate::disk::content::FileContent;
@@ -94,18 +95,25 @@ impl Recorder<'_> {
         text: &str,
         ranges: &[Range<usize>],
     ) -> Result<()> {
-        let (version, document) = (
-            self.state.get_shown_version(path),
-            self.replica.get_document(),
-        );
+        let version = self.state.get_shown_version(path);
         let mut digests = DigestFile::compute(self.capture.get_layout(), text, ranges);
-        for file in document.list_files(&version)? {
-            // The digests of an unreadable file's text stay, which only masks more.
-            if let Ok(Some(content)) = read_content(document, &version, &file.path) {
-                digests.remove_matches(&content.bytes);
+        self.visit_recorded_files(&version, |content| digests.remove_matches(content))?;
+        digests.save()
+    }
+
+    /// Skips an unreadable file, so that the digests of its text stay, which only masks more.
+    fn visit_recorded_files(
+        &mut self,
+        version: &[DeltaId],
+        mut visit: impl FnMut(&[u8]),
+    ) -> Result<()> {
+        let document = self.replica.get_document();
+        for file in document.list_files(version)? {
+            if let Ok(Some(content)) = read_content(document, version, &file.path) {
+                visit(&content.bytes);
             }
         }
-        digests.save()
+        Ok(())
     }
 
     /// Loads the digests that messages are masked with. Until a checkout has applied a redaction, or
@@ -117,9 +125,20 @@ impl Recorder<'_> {
             digests.add_pending_fragments(erased_digests.into_fragments());
         }
         if self.replica.get_document().get_redaction_count() > 0 {
-            digests.add_pending_fragments(self.compute_restored_parts()?);
+            self.add_restored_texts(&mut digests)?;
         }
         Ok(digests)
+    }
+
+    /// Removes the pending fragments of `digests` that a recorded file has. It reads every file.
+    pub(in crate::record) fn check_pending_fragments(
+        &mut self,
+        digests: &mut QuarantineDigests,
+    ) -> Result<()> {
+        let base = self.state.base.clone();
+        self.visit_recorded_files(&base, |content| digests.remove_pending_matches(content))?;
+        digests.mark_pending_checked();
+        Ok(())
     }
 
     /// Masks the quarantined text in `content` that the recorded file at `path` lacks. Returns whether

@@ -2,7 +2,8 @@
 //!
 //! Invariant: a part of a redacted text that git still has is recorded at its path there only by `cdg add`, or
 //! by a proven edit of the placeholders. Any other save may follow git's write, or come from an old buffer.
-//! While such a file differs from the recorded one, messages get placeholders for those parts.
+//! While such a file differs from the recorded one, messages get placeholders for the whole text, and
+//! for its parts too unless the file has only the whole text.
 //!
 //! The parts are computed from git's files for each such save, so no digest of a part outlasts a redaction.
 
@@ -14,9 +15,11 @@ use cdg_delta::{BlobId, list_redacted_parts};
 use cdg_graph::DeltaId;
 
 use super::MIN_DISTINCTIVE_LENGTH;
+use crate::allowed_texts::AllowedTexts;
 use crate::capture::index_editor::IndexEditor;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
+use crate::quarantine_digests::QuarantineDigests;
 use crate::record::changes::Origin;
 use crate::record::{FileUpdate, Recorder};
 
@@ -24,7 +27,28 @@ use crate::record::{FileUpdate, Recorder};
 #[derive(Default)]
 pub struct RestorableTexts {
     paths: BTreeSet<String>,
-    texts: BTreeSet<Vec<u8>>,
+    allowed: AllowedTexts,
+    texts: BTreeMap<String, BTreeSet<Vec<u8>>>,
+}
+
+fn compute_parts<'a>(texts: impl IntoIterator<Item = &'a Vec<u8>>) -> Vec<ErasedDigest> {
+    let texts = BTreeSet::from_iter(texts).into_iter();
+    Vec::from_iter(texts.flat_map(|text| ErasedDigest::compute_parts(text)))
+}
+
+/// Returns whether `disk` has each of `whole`, and outside of those none of `parts` that `recorded` lacks.
+fn has_only_whole_texts(
+    whole: &[ErasedDigest],
+    parts: &[ErasedDigest],
+    recorded: Option<&FileContent>,
+    disk: &FileContent,
+) -> bool {
+    let (indexes, ranges): (BTreeSet<_>, Vec<_>) =
+        find_digest_matches(whole, &disk.bytes).into_iter().unzip();
+    let is_covered = |part: &Range<usize>| {
+        (ranges.iter()).any(|range| range.start <= part.start && part.end <= range.end)
+    };
+    indexes.len() == whole.len() && find_new_parts(parts, recorded, disk).iter().all(is_covered)
 }
 
 /// Lists the byte ranges of `new` that match one of `parts` which `old` lacks.
@@ -57,21 +81,30 @@ impl Recorder<'_> {
         base: &[DeltaId],
         paths: &BTreeSet<String>,
     ) -> Result<Vec<ErasedDigest>> {
-        if self.restorable_texts.paths != *paths {
-            let texts = self.read_restorable_texts(base, paths)?.into_values();
-            let (texts, paths) = (texts.flatten().collect(), paths.clone());
-            self.restorable_texts = RestorableTexts { paths, texts };
-        }
-        let texts = self.restorable_texts.texts.iter();
-        Ok(Vec::from_iter(
-            texts.flat_map(|text| ErasedDigest::compute_parts(text)),
+        self.load_restorable_texts(base, paths)?;
+        Ok(compute_parts(
+            self.restorable_texts.texts.values().flatten(),
         ))
     }
 
-    /// As [`Self::compute_restorable_parts`], for the redacted files that the last scan has found with
-    /// other content than the recorded one. An agent may quote those in a message.
-    pub(super) fn compute_restored_parts(&mut self) -> Result<Vec<ErasedDigest>> {
-        let (base, mut paths) = (self.state.base.clone(), BTreeSet::new());
+    fn load_restorable_texts(&mut self, base: &[DeltaId], paths: &BTreeSet<String>) -> Result<()> {
+        let allowed = AllowedTexts::load(self.capture.get_layout())?;
+        if self.restorable_texts.paths != *paths || self.restorable_texts.allowed != allowed {
+            let (texts, paths) = (self.read_restorable_texts(base, paths)?, paths.clone());
+            self.restorable_texts = RestorableTexts {
+                paths,
+                allowed,
+                texts,
+            };
+        }
+        Ok(())
+    }
+
+    /// Adds the redacted texts of the files that the last scan has found with other content than the
+    /// recorded one, because an agent may quote those in a message. It also adds their parts if the
+    /// file may yet be quarantined.
+    pub(super) fn add_restored_texts(&mut self, digests: &mut QuarantineDigests) -> Result<()> {
+        let (base, mut files) = (self.state.base.clone(), BTreeMap::new());
         for path in self.replica.get_document().list_redacted_paths(&base)? {
             let entry = IndexEditor::new(self.capture.get_database()).get_entry(&path)?;
             let file = self.replica.get_document().find_file(&base, &path)?;
@@ -83,11 +116,32 @@ impl Recorder<'_> {
                     result => result?,
                 },
             };
-            if entry.map(|entry| entry.blob) != recorded.map(|file| BlobId::compute(&file.bytes)) {
-                paths.insert(path.to_string());
+            let scanned_blob = entry.map(|entry| entry.blob);
+            if scanned_blob != recorded.as_ref().map(|file| BlobId::compute(&file.bytes)) {
+                files.insert(path.to_string(), (scanned_blob, recorded));
             }
         }
-        self.compute_restorable_parts(&base, &paths)
+        self.load_restorable_texts(&base, &files.keys().cloned().collect())?;
+        for (path, texts) in &self.restorable_texts.texts {
+            let (scanned_blob, recorded) = &files[path];
+            let whole = Vec::from_iter(
+                (texts
+                    .iter()
+                    .filter(|text| text.len() >= MIN_DISTINCTIVE_LENGTH))
+                .map(|text| ErasedDigest::compute(Default::default(), text)),
+            );
+            let parts = compute_parts(texts);
+            // A file that cannot be read may have any part.
+            let disk = (self.read_disk_content(path).unwrap_or_default())
+                .filter(|disk| Some(BlobId::compute(&disk.bytes)) == *scanned_blob);
+            if !disk
+                .is_some_and(|disk| has_only_whole_texts(&whole, &parts, recorded.as_ref(), &disk))
+            {
+                digests.add_pending_fragments(parts);
+            }
+            digests.add_whole_texts(whole);
+        }
+        Ok(())
     }
 
     /// Reads the redacted texts of git's files at `paths`, for each path that has any.
@@ -95,8 +149,8 @@ impl Recorder<'_> {
         &mut self,
         base: &[DeltaId],
         paths: &BTreeSet<String>,
-    ) -> Result<BTreeMap<String, Vec<Vec<u8>>>> {
-        let mut texts_by_path = BTreeMap::<_, Vec<_>>::new();
+    ) -> Result<BTreeMap<String, BTreeSet<Vec<u8>>>> {
+        let mut texts_by_path = BTreeMap::<_, BTreeSet<_>>::new();
         if paths.is_empty() {
             return Ok(texts_by_path);
         }
@@ -104,6 +158,7 @@ impl Recorder<'_> {
         let redacted_paths = self.replica.get_document().list_redacted_paths(base)?;
         let store = self.replica.get_store();
         let digests = store.read_erased_digests();
+        let allowed = AllowedTexts::load(self.capture.get_layout())?;
         for (path, content) in files {
             let (blob, mut texts) = (BlobId::compute(&content.bytes), Vec::new());
             let ranges = store.list_blob_ranges(blob)?;
@@ -114,6 +169,7 @@ impl Recorder<'_> {
             }
             let text = content.as_text().unwrap_or_default();
             texts.extend((digests.find_texts(MIN_DISTINCTIVE_LENGTH, text)).map(str::as_bytes));
+            texts.retain(|text| !allowed.contains(text));
             if !texts.is_empty() {
                 (texts_by_path.entry(path).or_default()).extend(texts.into_iter().map(Vec::from));
             }

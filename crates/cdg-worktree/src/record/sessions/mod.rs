@@ -9,7 +9,7 @@ use super::Recorder;
 use super::state::RecorderState;
 use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::hooks::event::{EventKind, HookEvent, ToolCall};
 use crate::sessions::{CallPhase, OpenCall, SessionWriter};
 
@@ -183,15 +183,21 @@ impl Recorder<'_> {
         write: impl Fn(&mut SessionWriter<'_, '_>) -> Result<()>,
     ) -> Result<()> {
         let (capture, user) = (self.capture, self.author);
-        let quarantine_digests = self.load_message_digests()?;
-        self.write_at_base(time_ms, |transaction, state| {
-            write(&mut SessionWriter {
-                transaction,
-                sessions: &mut state.sessions,
-                quarantine_digests: &quarantine_digests,
-                capture,
-                user,
-            })
-        })
+        let mut quarantine_digests = self.load_message_digests()?;
+        loop {
+            let result = self.write_at_base(time_ms, |transaction, state| {
+                write(&mut SessionWriter {
+                    transaction,
+                    sessions: &mut state.sessions,
+                    quarantine_digests: &quarantine_digests,
+                    capture,
+                    user,
+                })
+            });
+            if !matches!(result, Err(Error::UncheckedFragments)) {
+                return result;
+            }
+            self.check_pending_fragments(&mut quarantine_digests)?;
+        }
     }
 }
