@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { launchBrowser, Tab } from "./browser.js";
-import { Workspace } from "./processes.js";
+import { Workspace, waitUntil } from "./processes.js";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -40,4 +40,21 @@ export async function openStore(workspace, tab, fields = "") {
   const url = await workspace.startViewer("--store", workspace.store);
   await tab.openUrl(url + fields);
   return url;
+}
+
+/**
+ * Waits until `text` is inside the element `panel`.
+ * @type {(tab: import("./browser.js").Tab, panel: string, text: string, selector?: string) => Promise<void>}
+ */
+export function expectVisible(tab, panel, text, selector = panel) {
+  return waitUntil(async () => {
+    const { top, bottom } = await tab.locateText(selector, text);
+    const bounds = await tab.page.$eval(panel, (element) =>
+      element.getBoundingClientRect().toJSON(),
+    );
+    assert.ok(
+      top >= bounds.top && bottom <= bounds.bottom,
+      `${text} is at ${top}, outside ${panel}`,
+    );
+  });
 }

@@ -72,6 +72,11 @@ export class Workspace {
     return JSON.parse(await this.runProgram(BINARY, [...commandArguments, "--json"]));
   }
 
+  /** Runs `script`, in which `cdg` is the tested program. @param {string} script */
+  runShell(script) {
+    return this.runProgram("sh", ["-ec", `cdg() { command "$0" "$@"; }; ${script}`, BINARY]);
+  }
+
   /** @param {string[]} commandArguments */
   #startProcess(...commandArguments) {
     const child = spawn(BINARY, commandArguments, { cwd: this.directory, env: this.environment });

@@ -2,25 +2,8 @@
 
 import assert from "node:assert/strict";
 import { CODE, CODE_SCROLLER, SELECTED_CHARACTER, SELECTED_MESSAGE } from "./browser.js";
-import { openStore, testViewer } from "./fixture.js";
+import { expectVisible, openStore, testViewer } from "./fixture.js";
 import { THREAD, waitUntil } from "./processes.js";
-
-/**
- * Waits until `text` is inside the element `panel`.
- * @type {(tab: import("./browser.js").Tab, panel: string, text: string, selector?: string) => Promise<void>}
- */
-function expectVisible(tab, panel, text, selector = panel) {
-  return waitUntil(async () => {
-    const { top, bottom } = await tab.locateText(selector, text);
-    const bounds = await tab.page.$eval(panel, (element) =>
-      element.getBoundingClientRect().toJSON(),
-    );
-    assert.ok(
-      top >= bounds.top && bottom <= bounds.bottom,
-      `${text} is at ${top}, outside ${panel}`,
-    );
-  });
-}
 
 /** @type {(count: number, format: (index: number) => string) => string} */
 const joinLines = (count, format) =>

@@ -92,6 +92,8 @@ export interface Hold {
   author: string;
   paths: string[];
   reason: string | null;
+  /** It accepts the hold. */
+  command: string;
   changes: Change[];
 }
 
@@ -154,7 +156,7 @@ export interface Results {
   list_comments: List<FileComment>;
   list_conflicts: List<Conflict>;
   list_holds: List<Hold> & { count: number };
-  get_history_step: { index: number; step_count: number; step: Delta | null };
+  get_history_step: { index: number; step_count: number; step: Delta | null; is_held: boolean };
   list_markers: List<Marker>;
 }
 

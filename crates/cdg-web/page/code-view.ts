@@ -20,6 +20,8 @@ type SelectionListener = (content: FileContent, range: TextRange, isKeyboard: bo
 const CLUSTER_CONTEXT_LENGTH = 256;
 /** How far from the nearest boundary a click is searched in a line that is not ASCII, in UTF-16 code units. */
 const MAX_CLICK_DISTANCE = 1000;
+/** How far the pointer may move during a click, in CSS pixels. */
+const MAX_CLICK_MOVEMENT = 2;
 const segmenter = new Intl.Segmenter();
 const language = new Compartment();
 const marksEffect = StateEffect.define<{ layer: Layer; marks: DecorationSet }>();
@@ -87,6 +89,7 @@ export class CodeView {
   readonly #view: EditorView;
   readonly #positions: ScrollPositions;
   #content?: FileContent;
+  #lastPress?: MouseEvent;
 
   constructor(
     host: HTMLElement,
@@ -114,7 +117,13 @@ export class CodeView {
         EditorState.lineSeparator.of("\n"),
         EditorView.contentAttributes.of({ "aria-label": "Code", inputmode: "none" }),
         EditorView.lineWrapping,
-        EditorView.domEventHandlers({ click: (event) => this.#handleClick(event) }),
+        EditorView.domEventHandlers({
+          mousedown: (event) => {
+            this.#lastPress = event;
+          },
+          // No `click` event follows if the press redraws the text under the pointer, as a match of Find.
+          mouseup: (event) => this.#handleClick(event),
+        }),
         EditorView.updateListener.of(({ transactions, state }) => {
           const isKeyboard = transactions.some(
             (transaction) =>
@@ -142,9 +151,13 @@ export class CodeView {
     });
   }
 
-  #handleClick({ clientX: x, clientY: y }: MouseEvent) {
-    const view = this.#view;
-    if (!view.state.selection.main.empty) return;
+  #handleClick({ clientX: x, clientY: y, detail, shiftKey }: MouseEvent) {
+    const [view, press] = [this.#view, this.#lastPress];
+    this.#lastPress = undefined;
+    if (press?.button !== 0) return;
+    const isDrag = Math.hypot(press.clientX - x, press.clientY - y) > MAX_CLICK_MOVEMENT;
+    // A plain click on selected text clears that selection only later.
+    if (!view.state.selection.main.empty && (isDrag || detail > 1 || shiftKey)) return;
     // The nearest boundary is before or after the character under the pointer.
     const boundary = view.posAtCoords({ x, y }, false);
     const line = view.state.doc.lineAt(boundary);
@@ -265,9 +278,10 @@ export class CodeView {
       this.#view.dispatch({ selection: { anchor: this.#convertMarks([mark])[0].from } });
   }
 
-  /** Scrolls to the first of `marks`, unless one of them is visible. */
+  /** Scrolls to the first of `marks`, unless one of them is visible. An empty mark is a position. */
   revealMarks(marks: Mark[]) {
-    const [view, ranges] = [this.#view, this.#convertMarks(marks)];
+    const view = this.#view;
+    const ranges = this.#convertMarks(marks.map((mark) => ({ ...mark, length: mark.length || 1 })));
     const { top, bottom } = view.scrollDOM.getBoundingClientRect();
     const isVisible = ({ from, to }: IndexRange) => {
       if (to <= view.viewport.from || from > view.viewport.to) return false;

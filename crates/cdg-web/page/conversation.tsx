@@ -5,7 +5,7 @@ import { useMemo, useRef, useState } from "preact/hooks";
 import type { Message, MessagePage, Scope } from "./api";
 import { LoadState } from "./components";
 import { useLoader } from "./loader";
-import type { ViewLocation } from "./location";
+import { getMessageClickCount, type ViewLocation } from "./location";
 import { MessageCard } from "./message-card";
 import { runQuery } from "./requests";
 import { findAnchorCard, isReaderAtEnd, ScrollPanel, useScrollEffect } from "./scroll-panel";
@@ -135,7 +135,7 @@ export function Conversation(props: {
         : card.bottom > top && card.top < bottom;
       if (!isVisible) panel.scrollTop += card.top - top - Math.max(8, (height - card.height) / 2);
     },
-    [selectedMessage, location.character, selectedRow?.isAncestor],
+    [selectedMessage, location.character, selectedRow?.isAncestor, getMessageClickCount()],
   );
   useScrollEffect(
     element,

@@ -1,12 +1,18 @@
 // The open file, with marks for the selection, the selected message's text, comments and conflicts.
 
-import { type MutableRef, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { type MutableRef, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Scope } from "./api";
 import { CodeView, type Layer, type Mark } from "./code-view";
 import { Link, useDebounce } from "./components";
 import { type FileContent, useFileContent } from "./file-content";
 import { useLoader } from "./loader";
-import { locateFile, replaceLocation, type ViewLocation } from "./location";
+import {
+  getMessageClickCount,
+  isHistoryTraversal,
+  locateFile,
+  replaceLocation,
+  type ViewLocation,
+} from "./location";
 import { runQuery } from "./requests";
 import type { CharacterSelection } from "./selection";
 
@@ -40,7 +46,7 @@ function useMarks<Source extends { scope: Scope; file?: string }>(
       view?.setMarks(layer, marks);
       onShown?.(marks);
     }
-  }, [view, content, source]);
+  }, [view, content, source, getMessageClickCount()]);
 }
 
 export function FilePane({
@@ -77,11 +83,15 @@ export function FilePane({
   const isRevealed = useRef(false);
   useLayoutEffect(() => {
     isRevealed.current = false;
-  }, [selectionKey]);
+  }, [selectionKey, getMessageClickCount()]);
+  const lastRevealedKeys = useMemo(() => new Map<string | undefined, string>(), []);
   const revealOnce = (marks: Mark[]) => {
     if (isRevealed.current) return;
     isRevealed.current = true;
-    view?.revealMarks(marks);
+    // Back to a file with the same selection returns to the position at which the reader left it.
+    if (!isHistoryTraversal() || lastRevealedKeys.get(content?.file) !== selectionKey)
+      view?.revealMarks(marks);
+    if (marks.length > 0) lastRevealedKeys.set(content?.file, selectionKey);
     if (hasCharacter && marks.length > 0 && history.state !== KEYBOARD_GESTURE)
       view?.moveCursor(marks[0]);
   };

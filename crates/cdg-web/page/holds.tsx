@@ -15,19 +15,19 @@ export function Holds({
   return (
     <div id="holds" class="panel">
       <PagedList result={result} emptyText="No held changes" onMore={onMore}>
-        {({ id, author, paths, reason, changes }) => (
+        {({ id, author, paths, reason, command, changes }) => (
           <article key={id} class="card">
             <p class="summary">
               <Badge kind="conflict">held</Badge>
               <strong>{author}</strong>
               <span>{paths.join(", ")}</span>
             </p>
-            {reason && <p class="text">Held because {reason}</p>}
+            {reason && <p class="text">{reason}</p>}
             {changes.map((change) => (
-              <FileChange key={(change.new ?? change.old)?.file} change={change} />
+              <FileChange key={(change.new ?? change.old)?.file} change={change} isHeld />
             ))}
             <p class="muted">
-              In any checkout, <code>cdg resolve PATH --hold {id}</code> accepts it. Add{" "}
+              In the root of any checkout, <code>{command}</code> accepts it. Add{" "}
               <code>--source HEAD</code> to drop it.
             </p>
           </article>

@@ -85,19 +85,24 @@ export function useQuery<Method extends keyof Results>(
   );
 }
 
-/** As `useLoader`, but loads again after `intervalMs` while the last value `shouldRepeat`. */
+/** As `useLoader`, but loads again after `intervalMs` while the last value `shouldRepeat`. A hidden tab waits. */
 export function usePoll<Value>(
+  subject: unknown,
   revision: unknown,
   load: Load<Value>,
   shouldRepeat: (value?: Value) => boolean,
   intervalMs: number,
 ) {
   const [pollCount, setPollCount] = useState(0);
-  const result = useLoader(true, [revision, pollCount], load);
+  const result = useLoader(subject, [revision, pollCount], load);
   useLayoutEffect(() => {
     if (!shouldRepeat(result.value)) return;
-    const timer = setTimeout(() => setPollCount(pollCount + 1), intervalMs);
-    return () => clearTimeout(timer);
+    const timer = setInterval(() => {
+      if (document.hidden) return;
+      clearInterval(timer);
+      setPollCount(pollCount + 1);
+    }, intervalMs);
+    return () => clearInterval(timer);
   }, [result]);
   return result;
 }

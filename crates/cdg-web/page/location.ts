@@ -11,6 +11,7 @@ type Field =
   | "file"
   | "character"
   | "offset"
+  | "unit"
   | "line"
   | "message"
   | "tab"
@@ -18,10 +19,31 @@ type Field =
   | "token";
 export type ViewLocation = Partial<Record<Field, string>>;
 
-export const NO_CHARACTER: ViewLocation = { character: undefined, offset: undefined };
+export const NO_CHARACTER: ViewLocation = {
+  character: undefined,
+  offset: undefined,
+  unit: undefined,
+};
+
+const MESSAGE_GESTURE_PREFIX = "message ";
 
 let navigationCount = 0;
-addEventListener("popstate", () => navigationCount++);
+let messageClickCount = 0;
+let isTraversal = false;
+addEventListener("popstate", ({ isTrusted }) => {
+  navigationCount++;
+  isTraversal = isTrusted;
+});
+
+/** Returns a number that changes at each click on a message, also on the selected one. */
+export function getMessageClickCount() {
+  return messageClickCount;
+}
+
+/** Returns whether the last navigation was the browser's, such as Back, and not the page's. */
+export function isHistoryTraversal() {
+  return isTraversal;
+}
 
 /** Returns a number that changes when the user navigates, but not when the page corrects the URL. */
 export function getNavigationCount() {
@@ -41,8 +63,10 @@ export function formatLink(changes: ViewLocation) {
 /** Adds an entry to the browser's history. Consecutive changes with one `gesture` share an entry. */
 export function pushLocation(changes: ViewLocation, gesture?: string) {
   const link = formatLink(changes);
+  const isMessageClick = gesture?.startsWith(MESSAGE_GESTURE_PREFIX);
+  if (isMessageClick) messageClickCount++;
   if (link === window.location.hash || (gesture && history.state === gesture))
-    history.replaceState(history.state, "", link);
+    history.replaceState(isMessageClick ? gesture : history.state, "", link);
   else history.pushState(gesture, "", link);
   dispatchEvent(new Event("popstate"));
 }
@@ -72,5 +96,5 @@ export function locateFile(path: string, file?: string, line?: number | null): V
 
 /** Returns the gesture of a history entry that selects `message`, and leaves the file to the page. */
 export function getMessageGesture(message: string) {
-  return `message ${message}`;
+  return MESSAGE_GESTURE_PREFIX + message;
 }

@@ -1,10 +1,16 @@
 // The selected message: its chain up to the prompt, and the diffs of it and of its descendants.
 
-import { useLayoutEffect, useRef } from "preact/hooks";
+import { useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import type { Change, FileEntry, Scope } from "./api";
 import { Link, LoadState, MessageChain, PagedList, useLimit } from "./components";
 import { useQuery } from "./loader";
-import { getLocation, getMessageGesture, locateFile, replaceLocation } from "./location";
+import {
+  getLocation,
+  getMessageClickCount,
+  getMessageGesture,
+  locateFile,
+  replaceLocation,
+} from "./location";
 import { CertaintyBadge } from "./origin";
 
 const PAGE_SIZE = 20;
@@ -21,23 +27,25 @@ function describeChange({ old, new: entry }: Change) {
   return descriptions.filter(Boolean).join(", ");
 }
 
-export function FileChange({ change }: { change: Change }) {
+/** With `isHeld`, only the version of `change` has it, so both links open that version. */
+export function FileChange({ change, isHeld }: { change: Change; isHeld?: boolean }) {
   const { path, file } = (change.new ?? change.old) as FileEntry;
   const line = change.lines.find(([sign]) => sign !== " ")?.[1];
+  const ownVersion = { ...locateFile(path, file, line), version: change.version.join(".") };
   return (
     <section class="change">
       <p class="summary">
-        <Link class="file-link" to={locateFile(path, file, change.current_line)}>
+        <Link
+          class="file-link"
+          to={isHeld ? ownVersion : locateFile(path, file, change.current_line)}
+        >
           {path}
         </Link>
         <span>{describeChange(change)}</span>
         {change.certainty && change.certainty !== "exact" && (
           <CertaintyBadge certainty={change.certainty} />
         )}
-        <Link
-          class="version-link muted"
-          to={{ ...locateFile(path, file, line), version: change.version.join(".") }}
-        >
+        <Link class="version-link muted" to={ownVersion}>
           Open this version
         </Link>
       </p>
@@ -58,17 +66,16 @@ export function FileChange({ change }: { change: Change }) {
 function Changes({ scope, message }: { scope: Scope; message: string }) {
   const [limit, raiseLimit] = useLimit(PAGE_SIZE);
   const result = useQuery("list_changes", { message }, { ...scope, limit });
-  const initialPath = useRef(getLocation().path);
+  const initialPath = useMemo(() => getLocation().path, [getMessageClickCount()]);
   // A newly selected message opens a file that it changed, unless the user has chosen a file for it.
   useLayoutEffect(() => {
     const { path, file } = getLocation();
     const entries = result.value?.items.flatMap((change) => change.new ?? change.old ?? []) ?? [];
     const isFileChosen =
-      path !== undefined &&
-      (history.state !== getMessageGesture(message) || path !== initialPath.current);
+      path !== undefined && (history.state !== getMessageGesture(message) || path !== initialPath);
     if (entries.length > 0 && !isFileChosen && !entries.some((entry) => entry.file === file))
       replaceLocation(locateFile(entries[0].path, entries[0].file));
-  }, [result.value !== undefined]);
+  }, [result.value !== undefined, getMessageClickCount()]);
   return (
     <div id="changes">
       <PagedList

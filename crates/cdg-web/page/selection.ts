@@ -14,7 +14,7 @@ import {
 import { ApiError, runQuery } from "./requests";
 
 /** A range in the text that was displayed. */
-type Target = TextRange & { scope: Scope; path?: string; gesture?: string };
+type Target = TextRange & { scope: Scope; path?: string; gesture?: string; is_line?: boolean };
 type ScopedTrace = Trace & { scope: Scope };
 
 export interface CharacterSelection {
@@ -31,6 +31,7 @@ function getMessage(trace?: Trace) {
 
 export function useSelection(scope: Scope, location: ViewLocation): CharacterSelection {
   const { path, file, character, offset } = location;
+  const is_line = location.unit === "line";
   const [lastTarget, setTarget] = useState<Target & { navigationCount: number }>();
   const target = lastTarget?.navigationCount === getNavigationCount() ? lastTarget : undefined;
   const resolved = useRef<ScopedTrace>();
@@ -39,13 +40,19 @@ export function useSelection(scope: Scope, location: ViewLocation): CharacterSel
     const trace = await runQuery("trace_range", { ...scope, ...range }, signal);
     signal.throwIfAborted();
     resolved.current = { ...trace, scope };
-    const identity = { file: trace.file, character: trace.character, offset: undefined };
+    const identity = {
+      file: trace.file,
+      character: trace.character,
+      offset: undefined,
+      unit: trace.shortened_by ? "line" : undefined,
+    };
     if (target) pushLocation({ ...identity, message: getMessage(trace), tab: undefined }, gesture);
     else replaceLocation(identity);
     return resolved.current;
   };
   const subject =
-    target ?? (offset === undefined ? character && { file, character } : { path, offset });
+    target ??
+    (offset === undefined ? character && { file, character, is_line } : { path, offset, is_line });
   const trace = useLoader<ScopedTrace>(
     subject,
     !target && offset === undefined && scope,
@@ -57,16 +64,20 @@ export function useSelection(scope: Scope, location: ViewLocation): CharacterSel
             "invalid_argument",
             `the link's offset ${offset} is not a position in a file`,
           );
-        return resolveRange({ scope, path, offset: Number(offset), length: 1 }, signal);
+        return resolveRange({ scope, path, offset: Number(offset), length: 1, is_line }, signal);
       }
       const known = resolved.current;
       if (
         known &&
-        JSON.stringify([known.file, known.character, known.scope]) ===
-          JSON.stringify([file, character, scope])
+        JSON.stringify([known.file, known.character, known.scope, Boolean(known.shortened_by)]) ===
+          JSON.stringify([file, character, scope, is_line])
       )
         return known;
-      const trace = await runQuery("trace_character", { ...scope, file, character }, signal);
+      const trace = await runQuery(
+        "trace_character",
+        { ...scope, file, character, is_line },
+        signal,
+      );
       signal.throwIfAborted();
       const current = getLocation();
       // A visit to an older version keeps the selection, because its text may have several copies.

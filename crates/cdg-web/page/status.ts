@@ -56,6 +56,7 @@ export function useStatus(thread: string, branch?: string): BranchStatus {
 /** Polls the thread and the branch of the working directory, if the server has one. */
 export function useCheckout() {
   return usePoll(
+    true,
     [],
     (signal) => postJson<Checkout | null>("checkout", {}, { signal }),
     (checkout) => checkout !== null,

@@ -2,7 +2,7 @@
 
 import { useMemo, useRef, useState } from "preact/hooks";
 import type { Scope, Status } from "./api";
-import { formatAuthorship, formatTime, joinDetails } from "./components";
+import { Badge, formatAuthorship, formatTime, joinDetails } from "./components";
 import { useLoader, useQuery } from "./loader";
 import { formatLink, getNavigationCount, pushLocation, type ViewLocation } from "./location";
 import { runQuery } from "./requests";
@@ -111,6 +111,14 @@ export function Timeline(props: {
         onPointerDown={startGesture}
         onInput={({ currentTarget }) => requestStep(currentTarget.valueAsNumber)}
       />
+      {position?.is_held && (
+        <Badge
+          kind="conflict"
+          title={`This version has a change that is held from ${location.branch}.`}
+        >
+          with a held change
+        </Badge>
+      )}
       <span id="step" class="muted single-line">
         {error?.message ??
           (position?.step &&

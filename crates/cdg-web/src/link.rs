@@ -13,6 +13,8 @@ pub struct Link<'a> {
     pub path: Option<&'a str>,
     /// The selected character, in Unicode scalar values.
     pub offset: Option<u64>,
+    /// Whether the selection is the whole line that has `offset`.
+    pub is_line: bool,
     pub message: Option<DeltaId>,
     pub token: Option<&'a str>,
 }
@@ -26,6 +28,7 @@ impl Link<'_> {
             ("version", (!tips.is_empty()).then(|| tips.join("."))),
             ("path", self.path.map(str::to_owned)),
             ("offset", self.offset.map(|offset| offset.to_string())),
+            ("unit", self.is_line.then(|| "line".to_owned())),
             ("message", self.message.map(|message| message.to_string())),
             ("token", self.token.map(str::to_owned)),
         ];

@@ -559,25 +559,26 @@ impl<'a> GitBlame<'a> {
         (start + last.index, last)
     }
 
-    fn format_url(&self, link: &CharacterLink) -> String {
+    fn format_url(&self, link: &CharacterLink, is_deletion: bool) -> String {
         let file = &link.file;
         let link = Link {
             thread: Some(&file.thread),
             version: &file.version,
             path: Some(&file.path),
             offset: Some(link.offset),
+            is_line: is_deletion,
             ..Link::default()
         };
         link.format_url(self.web_url)
     }
 
-    fn describe_link(&self, link: &CharacterLink) -> LinkView {
+    fn describe_link(&self, link: &CharacterLink, is_deletion: bool) -> LinkView {
         LinkView {
             cause: link.cause.clone(),
             delta: link.delta,
             time: link.time_ms,
             messages: self.list_messages(link).into_iter().cloned().collect(),
-            link: self.format_url(link),
+            link: self.format_url(link, is_deletion),
         }
     }
 
@@ -587,7 +588,7 @@ impl<'a> GitBlame<'a> {
             last.finding
                 .links
                 .iter()
-                .map(|link| self.describe_link(link)),
+                .map(|link| self.describe_link(link, last.is_deletion)),
         );
         let link = (candidates.len() == 1).then(|| candidates.remove(0));
         CommittedCharacterBlame {

@@ -102,6 +102,7 @@ pub fn blame_in_thread(
         version: &version,
         path: Some(path),
         offset: Some(offset),
+        is_line: change.insertion.is_none(),
         ..Link::default()
     };
     let move_insertion =

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cdg_delta::Certainty;
-use cdg_graph::{DeltaId, Frontier};
+use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
-use crate::index::RunNumber;
+use crate::index::{Index, RunNumber, RunRecord};
 use crate::{Document, FileDiff, Result, Source, Unit};
 
 /// Consecutive file changes with one cause.
@@ -20,6 +20,15 @@ pub struct MessageEdit {
     pub to: Frontier,
     /// The difference between `from` and `to`.
     pub files: Vec<FileDiff>,
+}
+
+/// A merge's conflict records and its other writes only borrow a cause.
+fn is_cause_borrowed(index: &Index, clock: Clock, run: &RunRecord) -> bool {
+    run.file.is_some_and(|file| {
+        let (file, id) = (&index.files[file], run.get_id());
+        file.conflict_records.iter().any(|(other, _)| *other == id)
+            || (run.certainty != Certainty::Exact && file.is_merge_write(&index.graph, clock, id))
+    })
 }
 
 impl<S: Source> Document<S> {
@@ -96,6 +105,13 @@ impl<S: Source> Document<S> {
         Ok(edits)
     }
 
+    /// Returns whether a merge in `version` wrote `delta`, so that its cause has not made it.
+    pub fn has_borrowed_cause(&mut self, version: &[DeltaId], delta: DeltaId) -> Result<bool> {
+        let clock = self.get_clock(version)?;
+        let run = self.index.runs.find_record(delta);
+        Ok(run.is_some_and(|run| is_cause_borrowed(&self.index, clock, run)))
+    }
+
     /// Maps each of `messages`, or every message, to the files that it changed in `version`. A file has its
     /// path in `version`, or its last path if it is removed, and the least certain cause of those changes.
     pub fn list_changed_paths(
@@ -123,13 +139,7 @@ impl<S: Source> Document<S> {
             if let Some(file) = run
                 .file
                 .filter(|_| index.graph.includes(clock, run.get_id()))
-                // A merge's conflict record changes no file, and only borrows a cause.
-                && index.files[file].conflict_records.iter().all(|(id, _)| *id != run.get_id())
-                // Its other writes borrow the same cause, which has not made them.
-                && (run.certainty == Certainty::Exact
-                    || (index.files[file].list_writing_merges(&index.graph, clock, run.get_id()))
-                        .next()
-                        .is_none())
+                && !is_cause_borrowed(index, clock, run)
             {
                 let find_path = || {
                     Some(

@@ -1,6 +1,7 @@
 //! Random access to the history of a version, without sorting its millions of entries.
 
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
+use rustc_hash::FxHashSet;
 
 use crate::{Document, Result, Source};
 
@@ -62,6 +63,35 @@ impl Timeline {
 }
 
 impl<S: Source> Document<S> {
+    /// Joins the entries of `timeline` that one write to a file has only because parts of its text have
+    /// origins. No disk had the states between them.
+    pub fn join_restored_text(&self, timeline: &mut Timeline) {
+        let runs = &self.index.runs;
+        let mut inner_ends = FxHashSet::default();
+        for run in (self.list_origins()).filter_map(|(_, id, _)| runs.find_record(id)) {
+            let DeltaId { actor, sequence } = run.get_id();
+            let ends = [sequence.checked_sub(1), Some(run.get_end_sequence() - 1)];
+            for end in ends.into_iter().flatten() {
+                let is_same_write = |sequence| {
+                    (runs.find_record(DeltaId::new(actor, sequence))).is_some_and(|other| {
+                        sequence < other.get_end_sequence()
+                            && (other.file, other.message) == (run.file, run.message)
+                    })
+                };
+                if is_same_write(end) && is_same_write(end + 1) {
+                    inner_ends.insert(DeltaId::new(actor, end));
+                }
+            }
+        }
+        for (actor, sequences) in &mut timeline.actors {
+            // The version can end within a write.
+            let last = sequences.last().copied();
+            sequences.retain(|&end| {
+                Some(end) == last || !inner_ends.contains(&DeltaId::new(*actor, end))
+            });
+        }
+    }
+
     pub fn build_timeline(&mut self, version: &[DeltaId]) -> Result<Timeline> {
         let clock = self.get_clock(version)?;
         let (graph, runs, mut actors) = (&self.index.graph, &self.index.runs, Vec::new());

@@ -33,6 +33,7 @@ impl QueryReader<'_> {
             .document
             .list_comments(version, path_filter, Unit::Scalar)?;
         self.follow_comments(version, &mut comments)?;
+        self.follow_pasted_comments(version, &mut comments, false)?;
         comments.retain(|comment| *comment.path == *path);
         Ok(json!({ "comments": comments, "conflicts": conflicts }))
     }
@@ -130,6 +131,7 @@ impl QueryReader<'_> {
             Unit::Scalar,
         )?;
         self.follow_comments(version, &mut comments)?;
+        self.follow_pasted_comments(version, &mut comments, true)?;
         let mut page = Vec::from_iter(comments.iter().take(limit).enumerate());
         page.sort_by_key(|(_, comment)| &comment.path);
         let mut items = vec![Value::Null; page.len()];

@@ -53,7 +53,11 @@ impl QueryReader<'_> {
                 });
             }
         }
-        edits.append(&mut document.list_message_edit_versions(version, message)?);
+        for edit in document.list_message_edit_versions(version, message)? {
+            if !document.has_borrowed_cause(version, edit.to[0])? {
+                edits.push(edit);
+            }
+        }
         Ok(self
             .cache
             .edits
@@ -80,12 +84,10 @@ impl QueryReader<'_> {
                 }
                 let old_text = self.read_entry_text(&edit.from, old.as_ref())?;
                 let new_text = self.read_entry_text(&edit.to, new.as_ref())?;
-                if let Some(entry) = new.as_ref().filter(|_| !new_text.is_empty()) {
-                    let offset = find_first_difference(&old_text, &new_text);
-                    let spans =
-                        self.document
-                            .list_characters(&edit.to, &entry.path, offset, Some(1))?;
-                    let anchor = (items.len(), spans[0].character);
+                if let Some(entry) = &new
+                    && let Some(character) = self.find_anchor(&edit, entry, &old_text, &new_text)?
+                {
+                    let anchor = (items.len(), character);
                     anchors.entry(entry.file).or_default().push(anchor);
                 }
                 let mut item = describe_change(&edit.to, [(old, &old_text), (new, &new_text)]);
@@ -106,6 +108,51 @@ impl QueryReader<'_> {
             }
         }
         Ok(json!({ "items": items, "has_more": has_more }))
+    }
+
+    /// Returns the character of `entry`, after `edit`, at which `new_text` first differs from `old_text`.
+    fn find_anchor(
+        &mut self,
+        edit: &MessageEdit,
+        entry: &FileEntry,
+        old_text: &str,
+        new_text: &str,
+    ) -> Result<Option<CharacterId>> {
+        if new_text.is_empty() {
+            return Ok(None);
+        }
+        let offset = find_first_difference(old_text, new_text);
+        let spans = (self.document).list_characters(&edit.to, &entry.path, offset, Some(1))?;
+        Ok(Some(spans[0].character))
+    }
+
+    /// Returns the offset in `version` of the first change of `path` by `message` or a descendant.
+    fn locate_first_change(
+        &mut self,
+        version: &Frontier,
+        path: &str,
+        message: DeltaId,
+    ) -> Result<Option<u64>> {
+        let Some(FileEntry { file, .. }) = self.document.find_file(version, path)? else {
+            return Ok(None);
+        };
+        for edit in self.list_edits(version, message)? {
+            let diffs = self.document.list_changed_files(&edit.from, &edit.to)?;
+            for FileDiff { old, new, .. } in diffs {
+                let Some(entry) = new.filter(|entry| entry.file == file) else {
+                    continue;
+                };
+                let old_text = self.read_entry_text(&edit.from, old.as_ref())?;
+                let new_text = self.read_entry_text(&edit.to, Some(&entry))?;
+                if old_text != new_text
+                    && let Some(anchor) = self.find_anchor(&edit, &entry, &old_text, &new_text)?
+                {
+                    let position = self.locate_character(version, file, anchor)?;
+                    return Ok(position.map(|position| position.offset));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// An absent or binary file counts as empty.
@@ -153,6 +200,10 @@ impl QueryReader<'_> {
                 }
             }
             offset += span.length;
+        }
+        if ranges.is_empty() && has_descendants {
+            let offset = self.locate_first_change(version, path, message)?;
+            ranges.extend(offset.map(|offset| (offset as u32, 0)));
         }
         let ranges = ranges.into_iter();
         Ok(ranges

@@ -1,6 +1,6 @@
 //! Branches, their heads and their history.
 
-use cdg_client::holds::is_held_branch;
+use cdg_client::holds::{is_held_branch, parse_held_branch};
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
 use cdg_delta::Operation;
 use cdg_graph::{DeltaId, Frontier};
@@ -26,7 +26,8 @@ impl QueryReader<'_> {
     /// Returns the branch of `version`, or else of the first file change of `message`, or else of `message`.
     pub(super) fn find_branch(&mut self, version: &[DeltaId], message: Option<DeltaId>) -> Result {
         let (document, mut version) = (&mut *self.document, version.to_vec());
-        if let Some(message) = message.filter(|_| version.is_empty()) {
+        let is_from_message = version.is_empty();
+        if let Some(message) = message.filter(|_| is_from_message) {
             version = vec![message];
             let frontier = document.get_graph().get_frontier();
             for delta in document.list_history(&frontier, HistoryFilter::Cause(message))? {
@@ -45,6 +46,14 @@ impl QueryReader<'_> {
         }
         for &tip in &version {
             let branch = document.get_run_structure(tip)?.branch;
+            // A directory's version has its holds, and its live head is that of their target.
+            if is_held_branch(&branch) && !is_from_message {
+                let mut names = document.list_branches().into_iter();
+                if let Some(target) = names.find(|name| parse_held_branch(&branch, name).is_some())
+                {
+                    return Ok(json!(target));
+                }
+            }
             // A redaction is a tip on `main` in the versions of any branch.
             if *branch != *MAIN_BRANCH {
                 return Ok(json!(branch));
@@ -71,7 +80,9 @@ impl QueryReader<'_> {
         index: Option<usize>,
     ) -> Result {
         if self.cache.history.0 != *head {
-            self.cache.history = (head.clone(), self.document.build_timeline(head)?);
+            let mut timeline = self.document.build_timeline(head)?;
+            self.document.join_restored_text(&mut timeline);
+            self.cache.history = (head.clone(), timeline);
         }
         let (graph, timeline) = (self.document.get_graph(), &self.cache.history.1);
         let index = index.unwrap_or_else(|| {
@@ -85,7 +96,12 @@ impl QueryReader<'_> {
             timeline.find_entry(graph, index),
         );
         let step = delta.map(|delta| self.describe_delta(delta)).transpose()?;
-        Ok(json!({ "index": index, "step_count": step_count, "step": step }))
+        let mut is_held = false;
+        for &tip in version {
+            is_held |= is_held_branch(&self.document.get_run_structure(tip)?.branch)
+                && !self.document.contains_version(head, &[tip])?;
+        }
+        Ok(json!({ "index": index, "step_count": step_count, "step": step, "is_held": is_held }))
     }
 
     pub(super) fn list_markers(&mut self, limit: usize) -> Result {

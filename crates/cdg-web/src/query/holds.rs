@@ -9,6 +9,19 @@ use super::{QueryReader, Result};
 /// The diffs of a hold beyond this number are omitted.
 const MAX_FILE_COUNT: usize = 20;
 
+/// Returns the command that accepts `hold` in the root of any checkout.
+fn format_accept_command(hold: &Hold) -> String {
+    let prefix = if hold.paths[0].starts_with('-') {
+        "./"
+    } else {
+        ""
+    };
+    let path = format!("{prefix}{}", hold.paths[0]);
+    let words = ["cdg", "resolve", &path, "--hold", hold.get_id()];
+    let quoter = shlex::Quoter::new().allow_nul(true);
+    quoter.join(words).expect("NUL is allowed")
+}
+
 impl QueryReader<'_> {
     pub(super) fn list_holds(&mut self, branch: &str, limit: usize) -> Result {
         let holds = list_holds(self.document, branch)?;
@@ -39,6 +52,7 @@ impl QueryReader<'_> {
             "author": hold.author,
             "paths": hold.paths,
             "reason": hold.read_reason(self.document)?,
+            "command": format_accept_command(hold),
             "changes": changes,
         }))
     }

@@ -9,6 +9,7 @@ mod indexed_causes;
 mod keys;
 mod messages;
 mod origins;
+mod pasted_comments;
 
 use std::collections::HashMap;
 use std::time::Instant;
@@ -50,17 +51,23 @@ pub enum Query {
         file: Option<FileKey>,
         base: Option<(FileKey, Frontier)>,
     },
-    /// The identity and the origin of the newest character in a range.
+    /// The identity and the origin of the newest character in a range. With `is_line`, the range is
+    /// the line that has `offset`.
     TraceRange {
         version: Frontier,
         path: String,
         offset: u32,
         length: u32,
+        #[serde(default)]
+        is_line: bool,
     },
+    /// With `is_line`, it also has the last change of the character's line, if that only deleted text.
     TraceCharacter {
         version: Frontier,
         file: FileKey,
         character: CharacterKey,
+        #[serde(default)]
+        is_line: bool,
     },
     GetCause {
         delta: DeltaId,
@@ -87,7 +94,8 @@ pub enum Query {
         message: DeltaId,
         limit: usize,
     },
-    /// The visible text of a file that `message` wrote or moved.
+    /// The visible text of a file that `message` wrote or moved. If there is none, `has_descendants`
+    /// gives an empty range at its first change.
     ListChangedRanges {
         version: Frontier,
         path: String,
@@ -167,12 +175,20 @@ impl QueryReader<'_> {
                 path,
                 offset,
                 length,
-            } => self.trace_range(version, path, (*offset).into(), (*length).into()),
+                is_line,
+            } => {
+                let (offset, length) = match is_line {
+                    true => self.find_line_range(version, path, (*offset).into())?,
+                    false => ((*offset).into(), (*length).into()),
+                };
+                self.trace_range(version, path, offset, length)
+            }
             Query::TraceCharacter {
                 version,
                 file,
                 character,
-            } => self.trace_character(version, file.0, character.0),
+                is_line,
+            } => self.trace_character(version, file.0, character.0, *is_line),
             Query::GetCause { delta } => self.describe_cause(&[], *delta),
             Query::ListMessages {
                 version,

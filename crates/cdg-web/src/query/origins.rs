@@ -40,14 +40,15 @@ impl QueryReader<'_> {
         version: &[DeltaId],
         file: FileId,
         character: CharacterId,
+        is_line: bool,
     ) -> Result {
         let state = match self.locate_character(version, file, character)? {
             Some(position) if position.is_deleted => "deleted",
-            Some(position) => return self.trace_range(version, &position.path, position.offset, 1),
+            Some(position) => return self.trace_position(version, &position, is_line),
             None => "unwritten",
         };
         if let Some(copy) = self.document.follow_character(version, file, character)? {
-            return self.trace_range(version, &copy.path, copy.offset, 1);
+            return self.trace_position(version, &copy, is_line);
         }
         let own_version = [character.delta];
         let position = self.locate_character(&own_version, file, character)?;
@@ -65,7 +66,57 @@ impl QueryReader<'_> {
         self.describe_trace(version, &traced, state, None)
     }
 
-    fn locate_character(
+    fn trace_position(
+        &mut self,
+        version: &[DeltaId],
+        position: &CharacterPosition,
+        is_line: bool,
+    ) -> Result {
+        let path = &*position.path;
+        let mut traced = self.find_newest_character(version, path, position.offset, 1)?;
+        if is_line {
+            let (offset, length) = self.find_line_range(version, path, position.offset)?;
+            traced.line_deletion = self.find_line_deletion(version, path, offset, length)?;
+        }
+        self.describe_trace(version, &traced, "visible", Some(traced.offset))
+    }
+
+    /// Returns the offset and the length of the line that has `offset`, with its line break and
+    /// without a byte-order mark. The end of the text belongs to its last line.
+    pub(super) fn find_line_range(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+    ) -> Result<(u64, u64)> {
+        let text = self.document.read_file(version, path)?;
+        let unmarked_text = text.strip_prefix('\u{feff}');
+        let (mut start, mut length) = (u64::from(unmarked_text.is_some()), 0);
+        for line in unmarked_text.unwrap_or(&text).split_inclusive('\n') {
+            (start, length) = (start + length, line.chars().count() as u64);
+            if offset < start + length {
+                break;
+            }
+        }
+        // A range beyond the text is reported by the caller's query.
+        Ok(match offset > start + length {
+            true => (offset, 1),
+            false => (start, length),
+        })
+    }
+
+    fn find_line_deletion(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: u64,
+    ) -> Result<Option<DeltaId>> {
+        let deletions = (self.document).list_line_deletions(version, path, offset, Some(length))?;
+        Ok(deletions.last().map(|deletion| deletion.delta))
+    }
+
+    pub(super) fn locate_character(
         &mut self,
         version: &[DeltaId],
         file: FileId,
@@ -105,12 +156,6 @@ impl QueryReader<'_> {
         let selection = String::from_iter(text.chars().skip(offset as usize).take(length as usize));
         let is_line =
             length > 1 && (selection.ends_with('\n') || range.end == text.chars().count() as u64);
-        let deletion = match is_line {
-            true => document
-                .list_line_deletions(version, path, offset, Some(length))?
-                .pop(),
-            false => None,
-        };
         let (newest_offset, span) = find_newest_character(
             document, &imports, &spans, offset, &selection,
         )
@@ -118,6 +163,10 @@ impl QueryReader<'_> {
             let message = format!("file {path:?} has no character at offset {offset}");
             WebError::new(ErrorKind::OutOfRange, message)
         })?;
+        let line_deletion = match is_line {
+            true => self.find_line_deletion(version, path, offset, length)?,
+            false => None,
+        };
         let indexed = self.find_indexed_causes(version, path, range, &span.origin);
         let offset = indexed.offset.unwrap_or(newest_offset);
         let span = &spans[spans.partition_point(|span| span.offset + span.length <= offset)];
@@ -130,7 +179,7 @@ impl QueryReader<'_> {
             offset,
             origin: span.origin.clone(),
             indexed,
-            line_deletion: deletion.map(|deletion| deletion.delta),
+            line_deletion,
         })
     }
 
