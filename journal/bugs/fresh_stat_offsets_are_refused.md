@@ -1,5 +1,6 @@
 # Current offsets are refused after another thread's redaction
-- Status: limit
+- Status: open
+- Kind: other
 - Known issue: After another thread redacts a shared file, a write in `utf8` or `utf16` at a `version` is `out_of_range` although its offsets are current, if they come from another process, or from `stat_file` after an earlier `read_files`
 - Advice: Call `read_file`, and repeat the write
 - Scripts: `fresh_stat_offsets_are_refused`
@@ -11,3 +12,4 @@
 - Safe outcome: Both writes are refused without a change, and the error names `read_file`, after which both succeed.
 - Test: the scenario, which runs both twins
 - Review: accepted by a model that did not write it: both clients send the same methods with a bare number, neither write changes the file, and one `read_file` lets both succeed.
+- Reopened: This was a limit, but its proof assumes the present design. Reads could return a generation of redactions, which a write passes back with its offsets. That has not been tried. The case `fresh` is the expected failure, and the others still check the safe outcome.

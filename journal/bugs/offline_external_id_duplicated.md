@@ -1,5 +1,7 @@
 # Without a connection, a repeated `external_id` writes a second message while the first one's text is pending
-- Status: limit
+- Status: open
+- Kind: wrong answers
+- Summary: Offline, a repeated `external_id` writes a second message while text of release 0.2 or 0.3 is pending
 - Known issue: While message text that 0.2 or 0.3 wrote is pending, a repeated `external_id` writes a second message without a connection, and a new one waits for that text with a connection
 - Advice: Complete the sync first
 - Scripts: `offline_external_id_duplicated`
@@ -11,3 +13,4 @@
 - Safe outcome: The write is saved. After the sync the two are concurrent copies, of which a list shows one if one text is a prefix of the other, and otherwise both.
 - Test: the scenario, whose case `old_writer` runs both twins, and `crates/cdg/tests/rpc/files_first.rs::an_external_id_in_pending_text_is_found_offline_among_the_ancestors`
 - Review: accepted by a model that did not write it: the offline replica has equal bytes in both histories and must save the write. Nothing is lost, and any two offline writers reach the same state, so more evidence in old chunks would not end duplicates. The scenario now also checks that two diverging texts are both listed.
+- Reopened: This was a limit, but its proof assumes the present design. A host could deliver old chunks whole, or rewrite them with tables of their IDs. That has not been tried. The case `old_writer_once` is the expected failure, and the others still check the safe outcome.

@@ -1,5 +1,6 @@
 # Replicas with equal deltas differ in a redacted blob
-- Status: limit
+- Status: open
+- Kind: wrong answers
 - Known issue: After another thread redacts a shared blob, replicas with equal deltas differ until each has synced
 - Scripts: `replicas_differ_in_redacted_blob`
 - Finder: a model that read the project's documents and test records
@@ -10,3 +11,4 @@
 - Safe outcome: Replicas with equal deltas and equal redactions are equal, the state hash covers both, and one sync ends the difference.
 - Test: `crates/cdg-client/tests/replica.rs::replicas_compare_hashes_if_they_know_the_same_redactions_of_other_threads`, and the scenario, which runs both twins
 - Review: accepted by a model that did not write it: no message reaches the offline replica in either history. The scenario reads it before and after the redaction, and one sync ends the difference.
+- Reopened: This was a limit, but its proof assumes the present design. The host could append a redaction delta to each affected thread, so that replicas with different bytes also have different versions. Stores that share blobs with the redacting thread would need that delta locally. That has not been tried. The case `unsynced` is the expected failure, and the others still check the safe outcome.

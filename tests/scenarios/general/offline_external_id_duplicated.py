@@ -4,12 +4,14 @@ files-first sync. --control syncs completely.
 old_cluster: release 0.3 runs the nodes, and reads the result.
 old_writer: release 0.3 writes the messages, so a repeated and a new ID are twins. Both writes must
 be saved, and after the sync each ID must be listed once, except one whose two texts diverge.
+old_writer_once: as old_writer, but that ID must also be listed once.
 """
 
 # /// cases
 # current = { duration_s = 4 }
 # old_cluster = { duration_s = 4, needs = ["0.3"] }
 # old_writer = { duration_s = 4, needs = ["0.3"] }
+# old_writer_once = { duration_s = 4, needs = ["0.3"], failure = 'got .102 messages' }
 # ///
 
 import os
@@ -25,7 +27,8 @@ def compute_results(case_name):
     select_release(cluster_release)
     cluster = start_cluster()
     texts = {f"event-{index}": os.urandom(500_000).hex() for index in range(100)}
-    select_release("0.3" if case_name == "old_writer" else "current")
+    has_old_writer = case_name.startswith("old_writer")
+    select_release("0.3" if has_old_writer else "current")
     with cluster.open_replica(THREAD) as writer:
         for external_id, text in texts.items():
             writer.call_method("append_message", role="tool", text=text, external_id=external_id)
@@ -37,7 +40,7 @@ def compute_results(case_name):
     with cluster.open_replica(THREAD, "reader") as replica:
         texts["new-event"] = "new"
         for external_id, text in texts.items():
-            copy = text[:100] if case_name == "old_writer" and external_id != "event-50" else "copy"
+            copy = text[:100] if has_old_writer and external_id != "event-50" else "copy"
             replica.call_method("append_message", role="tool", text=copy, external_id=external_id)
         replica.call_method("sync")
     select_release(cluster_release)

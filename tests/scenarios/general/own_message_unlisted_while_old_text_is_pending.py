@@ -2,7 +2,7 @@
 
 The replica appends a message with an external ID, and lists only that one with `since`, offline.
 The twins differ in whether a pending message has that ID and a longer text, which hides it.
-Both must be `unavailable`, and exact after a sync.
+Both must be `unavailable`, and exact after a sync. With `offline`, the list must succeed offline.
 
 --control lets the current release write the text, so the list needs no network. With `restored`,
 the current release writes it, and the cluster is restored before the download.
@@ -11,6 +11,7 @@ the current release writes it, and the cluster is restored before the download.
 # /// cases
 # default = { duration_s = 8, needs = ["0.3"] }
 # hidden = { duration_s = 8, needs = ["0.3"] }
+# offline = { duration_s = 8, needs = ["0.3"], failure = 'got \[.unavailable., \[.own' }
 # ///
 
 import os
@@ -58,7 +59,8 @@ def compute_results():
         cluster.start_nodes(*cluster.addresses)
         replica.call_method("sync")
         pages.append(list_page(replica, version))
-    return ["unavailable" if is_old else ["own"], [] if is_hidden else ["own"]], pages
+    may_fail = is_old and "offline" not in sys.argv
+    return ["unavailable" if may_fail else ["own"], [] if is_hidden else ["own"]], pages
 
 
 run_comparison(compute_results)

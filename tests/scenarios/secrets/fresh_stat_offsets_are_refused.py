@@ -1,13 +1,17 @@
 """After another thread's redaction has changed the widths of characters, byte offsets from an
 earlier read and from a new `stat_file` are twins: their clients send the same sequence of methods.
 Both must be refused without a change, and succeed after `read_file`.
+With `fresh`, the write with the offsets of the new `stat_file` must succeed at once.
 
 With --control the client has read no text, so a length confirms its offsets.
 """
 
 # /// cases
 # default = { duration_s = 2 }
+# fresh = { duration_s = 2, failure = 'got \(.out_of_range., False' }
 # ///
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
@@ -41,7 +45,7 @@ def compute_results():
         checkout.run_shell("cdg redact --path a.py --offset 0 --length 15 && cdg sync")
         for replica in (stale, fresh):
             replica.call_method("sync")
-        if IS_CONTROL:
+        if IS_CONTROL or "fresh" in sys.argv:
             return (None, True), edit_limit(fresh, len(TEXT))
         outcomes = [edit_limit(stale, len(TEXT.encode())), edit_limit(fresh, len(TEXT))]
         for replica in (stale, fresh):

@@ -2,12 +2,16 @@
 
 Two threads import one file. For an offline replica of the second thread, a redaction in the first
 and no redaction are twins: it must show the same text in both. After a sync it must equal a new
-replica. --control omits the redaction.
+replica. With `unsynced`, the offline and the new replica must differ in their versions if they differ
+in their text. --control omits the redaction.
 """
 
 # /// cases
 # default = { duration_s = 1 }
+# unsynced = { duration_s = 1, failure = 'got .equal versions with different texts' }
 # ///
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, clone_repository, create_repository, start_cluster
@@ -36,6 +40,10 @@ def compute_results():
         )
         expected = original[0], f"KEY={'*' * len(SECRET)}\n"
     states = [read_state("offline", False), read_state("new"), read_state("offline")]
+    if "unsynced" in sys.argv:
+        (offline_version, offline_text), (new_version, new_text), _ = states
+        has_diverged = offline_version == new_version and offline_text != new_text
+        return "one state", "equal versions with different texts" if has_diverged else "one state"
     return [original, expected, expected], states
 
 
