@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: A new prompt in a large archived thread stays unsearchable for minutes
+- Advice: Read the thread itself, and check the coverage that `cdg search` reports
 - Scripts: `archived_thread_is_not_indexed`
 - Finder: a model that tested the operator's tools
 - Trigger: Add a prompt to an archived thread of 88 MB. The link to the healthy bucket carries 100 Mbit/s.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: security
 - Known issue: The audit log attributes a user's redaction to "node" in every thread that their repository lacks
+- Advice: Match those events to the user's other `redact` events by their time
 - Scripts: `audit_names_node_for_users_redaction`
 - Finder: a model that tested secrets and access
 - Trigger: Bob runs `cdg redact --text TEXT`, with or without `--no-wait`. Only Alice's thread has the text, and his repository lacks that thread.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: `cdg audit --until DATE` omits that day, so the audit of one day is empty
+- Advice: Give `--until` a time, or the next day
 - Scripts: `audit_of_one_day_is_empty`
 - Finder: a model that tested the cluster
 - Trigger: `cdg audit --since DATE --until DATE` after an upload on that day. Plain use.

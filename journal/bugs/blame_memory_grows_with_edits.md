@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: `cdg blame` of a 360 KB file takes 1.8 GB after 600 edits
+- Advice: Blame one line, not the whole file
 - Scripts: `blame_memory_grows_with_edits`
 - Finder: a model that tested blame
 - Trigger: An agent edits one large file many times. Run `cdg blame FILE`.

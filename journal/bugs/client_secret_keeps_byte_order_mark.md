@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: A byte-order mark in `--client-secret-file` becomes part of the secret
+- Advice: Save the file without a byte-order mark
 - Scripts: `client_secret_keeps_byte_order_mark`
 - Finder: a model that tested the cluster
 - Trigger: Save `secret.txt` as UTF-8 with a byte-order mark, as some Windows tools do, and run `cdg sign-on enable`. Plain use.

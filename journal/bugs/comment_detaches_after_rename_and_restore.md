@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: A comment lands in another file when a merge moves its edit to a restored file
+- Advice: Add the comment again after the merge
 - Scripts: `comment_detaches_after_rename_and_restore`
 - Finder: a model that tested merges
 - Trigger: A rare combination of ordinary steps. The owner runs `mv app.py copy.py`, a scan and `git restore .`. A subagent's worktree edits a line of `app.py` and comments on it. The owner merges it. In `renamed_again`, the owner first renames `app.py` to `main.py`.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: A site node that reaches no member answers `/readyz` with 200
+- Advice: Monitor a site node with a sync through it
 - Scripts: `cut_off_site_node_is_ready`
 - Finder: a model that tested the operator's tools
 - Trigger: Cut a site node's links to all members for 55 s, which is beyond the 20 s that its links survive.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: `/readyz` stays 200 on a witness or a drained node that is cut off from every peer
+- Advice: Use `cdg cluster status --check`
 - Scripts: `cut_off_witness_is_ready`
 - Finder: a model that tested the cluster
 - Trigger: Partition a node without replicas from all other nodes.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: `cdg review` fails for the whole range once one thread behind it is deleted or has expired
+- Advice: Review a range without that thread's commits
 - Scripts: `deleted_thread_fails_review`
 - Finder: a model that tested the operator's tools
 - Trigger: Two conversations edit a file before one commit. The first thread is deleted; retention deletes it first too.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: A deletion while the index writes a large thread empties every search on the node
+- Advice: Repeat a search that warns of shards that did not answer
 - Scripts: `deletion_blocks_search_beside_large_prompt`
 - Finder: a model that tested the cluster
 - Trigger: A rare combination. One project uploads a prompt of 60 MiB of base64. While the node indexes it, delete any thread. Search a third project.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: `CdgLogDiscarded` does not fire when a node returns after a long outage and discards acknowledged entries
+- Advice: Read `cdg_discarded_logs_total` of each node that returns after a forced recovery
 - Scripts: `discarded_log_fires_no_alert`
 - Finder: a model that tested the operator's tools
 - Trigger: The alert's own case. A node is absent during `force-recover`, and returns when Prometheus has no sample of it from the last hour. The script starts Prometheus during the outage in place of that wait, with the files of deploy/.

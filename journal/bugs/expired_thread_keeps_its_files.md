@@ -2,6 +2,7 @@
 - Status: open
 - Kind: security
 - Known issue: Retention and `cdg threads delete` never erase a thread's imported and binary files
+- Advice: Erase such files with `cdg redact` before the thread expires
 - Scripts: `expired_thread_keeps_its_files`
 - Finder: a model that tested the operator's tools
 - Trigger: A project's only thread imports a repository with a binary file, and expires.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: A watcher that fails to open a changed file hides it from hooks, so the agent's edit is credited to the person
+- Advice: Raise the watcher's limit of open files
 - Scripts: `failed_watcher_read_credits_person`
 - Finder: a model that tested blame
 - Trigger: The watcher has 3 to 6 free descriptors, and a shell call changes a file. It settles there by itself once worktrees fill its limit (252 of 256; 1,020 of 1,024). The script sets that state with `prlimit`.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: security
 - Known issue: A series of redactions in one project stops the erasure of secrets in another
+- Advice: Omit `--no-wait`, so that each redaction ends before the next
 - Scripts: `frequent_redactions_stop_scans_of_other_projects`
 - Finder: a model that tested secrets and access
 - Trigger: A script erases a list of leaked keys in project `other`, with one `cdg redact --text KEY --no-wait` about every 0.5 s. Meanwhile project `shop` redacts one secret with `--no-wait`.

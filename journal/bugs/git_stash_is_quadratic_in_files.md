@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: Recording a `git stash` of edits to many files is quadratic, and blocks every command for minutes
+- Advice: Commit an edit of thousands of files instead of stashing it
 - Scripts: `git_stash_is_quadratic_in_files`
 - Finder: a model that tested checkouts
 - Trigger: A call changes a line in many files, and `git stash`, `git stash pop` or `git checkout .` replaces them.

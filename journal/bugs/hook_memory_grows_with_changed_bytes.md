@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: A hook, and an import, hold all new files in memory at once
+- Advice: Ignore directories of downloads and generated files
 - Scripts: `hook_memory_grows_with_changed_bytes`
 - Finder: a model that tested checkouts
 - Trigger: A call downloads or generates many files under 64 MiB that no rule ignores. `import`: the repository has such files, and a thread starts, which `cdg enable` does in a prompt's hook.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: After the redaction of an indented text, uploads with runs of spaces stall, and so do other projects
+- Advice: Redact the text without its leading spaces
 - Scripts: `indented_secret_stalls_uploads`
 - Finder: a model that tested the cluster
 - Trigger: Redact a 3.6 kB key as it appears in a YAML file, starting with 8 spaces. Within 90 days, threads of that project upload text with padded columns.

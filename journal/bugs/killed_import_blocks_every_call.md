@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: If the first import outlasts the hook timeout, every prompt and tool call blocks until it is killed, and nothing is recorded
+- Advice: In a large repository, run `cdg init` before the first prompt
 - Scripts: `killed_import_blocks_every_call`
 - Finder: a model that tested checkouts
 - Trigger: `cdg enable` in a repository whose import takes over 30 s; 100,000 small files took 15 s on one core. The script scales both down: 20,000 files, and a timeout of 40% of their import.

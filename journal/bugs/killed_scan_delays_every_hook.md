@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: A scan that exceeds the agent's hook timeout saves no progress, so the next hook also runs for 30 s and is killed
+- Advice: Run `cdg status`, or keep `cdg watch` running
 - Scripts: `killed_scan_delays_every_hook`
 - Finder: a model that tested checkouts
 - Trigger: Plain use without a watcher, in a repository with a slow clean filter. A command changes 80 files whose filter takes 0.5 s each. The agent kills each hook after the 30 s that cdg installs.

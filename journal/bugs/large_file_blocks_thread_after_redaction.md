@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: Redacting a non-ASCII text blocks every thread of the project that has ever had a 1,000 MiB binary file
+- Advice: Redact an ASCII part of the secret
 - Scripts: `large_file_blocks_thread_after_redaction`
 - Finder: a model that tested secrets and access
 - Trigger: Plain use, in a rare combination. A thread records such a file, and removes it. Another thread redacts `Pässwort-Qm7xT2pL`, which that thread lacks.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: A thread with 132 deltas and one 8 MB file stops the indexing of all small threads for minutes
+- Advice: Ignore large generated text files
 - Scripts: `large_file_stalls_index`
 - Finder: a model that tested the cluster
 - Trigger: Plain use, default limits. A thread creates a text file of 500,000 lines, and each of 64 prompts inserts one character. Another project then uploads one prompt.

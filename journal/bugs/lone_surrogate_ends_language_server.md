@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: `cdg lsp` exits when a buffer has half of a surrogate pair
+- Advice: Restart the language server
 - Scripts: `lone_surrogate_ends_language_server`
 - Finder: a model that tested agents and editors
 - Trigger: Rare. An editor whose strings are UTF-16 sends `\ud83d` without its second half in `didChange`. That is valid JSON. Shown with a scripted client.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: Indexing a chain of messages takes cubic time, and delays the search of all other projects
+- Advice: Give a prompt no `parent`
 - Scripts: `long_conversation_stalls_index`
 - Finder: a model that tested the cluster
 - Trigger: Plain use of `cdg rpc`. Each of 14,000 short messages has the previous one as its `parent`, and every second one is a prompt. Another project then uploads one prompt.

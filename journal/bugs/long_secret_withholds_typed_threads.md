@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: After the redaction of a long text, a scan costs its length for each keystroke, and small threads wait too
+- Advice: Redact a long text by `--path`, or in short parts
 - Scripts: `long_secret_withholds_typed_threads`
 - Finder: a model that tested the cluster
 - Trigger: Redact a text of 48 kB with `--no-wait`. Download four threads of that project with 100,000 keystrokes each, and then one with a single message. None contains the text.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: After 128 later threads have edited a file, local blame credits its older lines to git, as `exact`
+- Advice: Configure a cluster, whose index blame then asks
 - Scripts: `long_thread_chain_loses_prompt`
 - Finder: a model that tested blame
 - Trigger: More than 128 conversations each edit and commit one file, such as a changelog: a week at 20 a day. Blame an early line with no cluster configured.

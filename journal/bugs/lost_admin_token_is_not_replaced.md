@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: `cdg cluster rotate-admin-token` cannot replace a lost token
+- Advice: Keep a copy of `admin.token`
 - Scripts: `lost_admin_token_is_not_replaced`
 - Finder: a model that tested the operator's tools
 - Trigger: `admin.token` is lost (`no_file`), or the operator has no token for `CDG_TOKEN` (`no_variable`). The rest of the cluster directory is intact.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: `cdg mcp` refuses a call that follows the schema which Gemini CLI shows to its model
+- Advice: Repeat the call without `wait_for_previous`
 - Scripts: `mcp_refuses_gemini_call`
 - Finder: a model that tested the clients
 - Trigger: Gemini CLI adds the optional parameter `wait_for_previous` to each of the five tools, and passes it to the server if the model sets it.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: The MCP tool `search` finds nothing for `src/`, `./src` or `.`
+- Advice: Pass `src`, without `./` or a final slash
 - Scripts: `mcp_search_misses_directory`
 - Finder: a model that tested the clients
 - Trigger: An agent calls `search` with a `path` that ends with `/` or starts with `./`, or is `.`.

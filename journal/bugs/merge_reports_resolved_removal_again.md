@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: A resolved conflict of a rename and a removal returns when the branch is merged back
+- Advice: Resolve it again, if `cdg conflicts` lists it
 - Scripts: `merge_reports_resolved_removal_again`
 - Finder: a model that tested merges
 - Trigger: `main` renames a file that a fork removes, merges the fork and resolves the conflict. The fork then merges `main`.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: The cost of a merge is quadratic in the earlier forks that created the same file
+- Advice: Create shared files before you fork
 - Scripts: `merge_stalls_after_many_equal_files`
 - Finder: a model that tested merges
 - Trigger: Plain use at the brief's scale. Subagents fork from one base. Each creates its own module and an equal `pkg/__init__.py`, and `main` merges each without a conflict.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: A clean merge with a replaced file shows a comment's unchanged line as deleted
+- Advice: Edit a file instead of removing and creating it
 - Scripts: `merge_with_replaced_file_detaches_comment`
 - Finder: a model that tested merges
 - Trigger: A branch replaces a file by `remove_file` and `create_file`. `renamed`: a fork adds a line, comments on it, renames the file, and is merged into that branch. `replaced_twice`: two branches replace the file, the first comments on its new line, and a third branch that deleted another line merges both.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: security
 - Known issue: A node's requests to its bucket and provider follow other proxy rules than the documented ones
+- Advice: List single hosts in `NO_PROXY`, including loopback, and unset `ALL_PROXY`
 - Scripts: `node_misreads_proxy_variables`
 - Finder: a model that tested networks
 - Trigger: A node has `HTTPS_PROXY`, and one of these: an `http` provider on loopback (rare); a network such as `192.0.2.0/24` in `NO_PROXY`; a SOCKS URL in `ALL_PROXY`.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: After a redaction of non-ASCII text, `cdg sync` of an unrelated large binary file fails for minutes
+- Advice: Redact an ASCII part of the secret
 - Scripts: `non_ascii_redaction_fails_binary_uploads`
 - Finder: a model that tested secrets and access
 - Trigger: Redact `Müller-Qm7xT2pL`, and then add a binary file of 200 MiB. After a redacted list of 95 KB (`long_text`), 20 MiB suffice.

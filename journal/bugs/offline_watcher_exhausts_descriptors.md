@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: An offline watcher keeps every conversation's thread open, until it exits with "Too many open files"
+- Advice: Raise the limit of open files
 - Scripts: `offline_watcher_exhausts_descriptors`
 - Finder: a model that tested checkouts
 - Trigger: Plain use and an ordinary fault. After `cdg enable`, the cluster is unreachable for about 37 conversations at an open file limit of 256 (the macOS default), or about 155 at 1,024 (eight days at 20 a day).

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: `add-node` and `rotate-secret` accept a cluster directory with a replaced secret, and write files that cannot join
+- Advice: Back up the cluster directory after each rotation
 - Scripts: `old_directory_deploys_replaced_secret`
 - Finder: a model that tested the operator's tools
 - Trigger: A rare combination. The cluster directory is restored from a copy that predates a rotation of the secret. Run `add-node` or `rotate-secret` with it, and deploy the result.

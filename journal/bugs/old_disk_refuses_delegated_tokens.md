@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: One node with a replaced cluster secret fails sandboxes' syncs as `unauthorized`, beside two healthy nodes
+- Advice: Stop that node, and give it the current secret
 - Scripts: `old_disk_refuses_delegated_tokens`
 - Finder: a model that tested the operator's tools
 - Trigger: An ordinary fault after a rotation of the cluster secret. One node starts on a snapshot of its directory from before the rotation. `CDG_SERVER` lists all three nodes.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: During an upgrade, a replica of 0.3.1 lists no conflict for a lost line that a current one lists
+- Advice: Upgrade every replica before you rely on its conflicts
 - Scripts: `old_release_lists_no_lost_line`
 - Finder: a model that tested merges
 - Trigger: Plain use during an upgrade. A current replica and one of 0.3.1 each delete another of two equal lines, and sync.

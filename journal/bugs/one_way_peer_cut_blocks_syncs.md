@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: If a node cannot connect to one host's peer port, it serves none of that host's threads, and the cluster reports healthy
+- Advice: List every node in `CDG_SERVER`, and open the peer port both ways
 - Scripts: `one_way_peer_cut_blocks_syncs`
 - Finder: a model that tested the cluster
 - Trigger: A firewall drops connections from node X to port 7401 of node L only. X has no replica of the thread (four or more nodes), or restarts (three nodes). A client reaches only X.

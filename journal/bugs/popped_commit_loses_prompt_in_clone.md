@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: After `git stash pop; git commit; git merge` without a scan, a plain clone cannot name the prompt
+- Advice: Run `cdg status` between `git stash pop` and the commit
 - Scripts: `popped_commit_loses_prompt_in_clone`
 - Finder: a model that tested blame
 - Trigger: Plain use, in one shell command. Stash an agent's edit, update `main`, and return. Pop, commit and merge `main`, which changed another line of that file. A watcher does not prevent it.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: A Ctrl-C during a call can make a Python `Replica` hang forever
+- Advice: Open a new `Replica` after a `KeyboardInterrupt`
 - Scripts: `python_client_hangs_after_interrupt`
 - Finder: a model that tested the clients
 - Trigger: An ordinary fault in a narrow window. `KeyboardInterrupt` arrives as a call starts to wait for its response. The script raises it from a timer in the first 100 µs of each call.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: A fourth queued prompt records the running prompt twice, and `cdg revert` then silently omits the turn's later edits
+- Advice: Queue at most three prompts
 - Scripts: `queued_prompts_duplicate_running_prompt`
 - Finder: a model that tested blame
 - Trigger: During a long turn of Claude Code, the person queues four prompts. The turn makes another call before the model receives them.

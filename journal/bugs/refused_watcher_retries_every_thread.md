@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: With a refused token, the watcher reconnects every second for every waiting thread, without backoff
+- Advice: Run `cdg login` with a valid token
 - Scripts: `refused_watcher_retries_every_thread`
 - Finder: a model that tested checkouts
 - Trigger: After `cdg enable`, the token is revoked, and the engineer keeps working. An expired token was not run.

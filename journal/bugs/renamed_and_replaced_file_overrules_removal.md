@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: A file that one side removed returns without a conflict if the other renamed and then replaced it
+- Advice: Edit a file instead of removing and creating it
 - Scripts: `renamed_and_replaced_file_overrules_removal`
 - Finder: a model that tested merges
 - Trigger: `main` removes `a.py`. A fork renames it to `b.py`, and adds a line by `remove_file` and `create_file`. `main` merges the fork.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: Redacting a text that an imported file has many times takes quadratic time, and withholds its thread
+- Advice: Redact that file by `--path` first
 - Scripts: `repeated_secret_in_blob_withholds_thread`
 - Finder: a model that tested the cluster
 - Trigger: Plain use with an unusual file. A repository has a 10 MB log with the secret in each of 300,000 lines. Run `cdg redact --text`, and download the thread.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: An upload on a slow link never finishes while another replica keeps uploading a redacted text
+- Advice: Stop the agent that still uses the secret
 - Scripts: `repeated_secret_restarts_other_uploads`
 - Finder: a model that tested the cluster
 - Trigger: Plain use on a slow link. After `cdg redact --text`, a connected agent still uses the secret in a message every 2 s. A laptop at 8 Mbit/s uploads 6 MB of 2 kB messages, none with the secret, to that thread.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: security
 - Known issue: `cdg resume` gives the agent a prompt under its claimed author, without the uploader
+- Advice: Check `relayed_by` in `cdg log` before you resume a thread
 - Scripts: `resumed_agent_is_not_told_of_relayer`
 - Finder: a model that tested secrets and access
 - Trigger: The user `mallory` uploads a prompt with `CDG_AUTHOR=alice`. A teammate runs `cdg resume`, and starts an agent.

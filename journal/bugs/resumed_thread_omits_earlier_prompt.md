@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: In a resumed thread without git, blame and `log -L` omit prompts that the project index has
+- Advice: Run blame in a git clone
 - Scripts: `resumed_thread_omits_earlier_prompt`
 - Finder: a model that tested blame
 - Trigger: In an enabled repository, one conversation edits a file and ends; a second starts before a commit. A teammate runs `cdg resume THREAD`, as docs/guides/prompts.md shows, which creates a directory without git.

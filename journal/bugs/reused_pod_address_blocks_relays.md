@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: After pods reuse each other's IP addresses, a node keeps relaying to the wrong one, and status is healthy
+- Advice: Restart the pod that kept running
 - Scripts: `reused_pod_address_blocks_relays`
 - Finder: a model that tested the operator's tools
 - Trigger: A rare combination. One supplied certificate names every pod, as kubernetes.md requires. Two pods stop, and return with each other's IP addresses. DNS is correct before they start.

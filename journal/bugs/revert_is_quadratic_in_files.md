@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: `cdg revert` is quadratic in the files that the prompt has changed
+- Advice: Use git to undo an edit of thousands of files
 - Scripts: `revert_is_quadratic_in_files`
 - Finder: a model that tested checkouts
 - Trigger: One call, such as a codemod, changes a line in many files. Revert its prompt.

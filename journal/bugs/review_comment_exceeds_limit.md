@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: The comment of `cdg review --format markdown` has no total limit
+- Advice: Review a shorter range
 - Scripts: `review_comment_exceeds_limit`
 - Finder: a model that tested checkouts
 - Trigger: A pull request has 35 prompts with a pasted stack trace. Plain use.

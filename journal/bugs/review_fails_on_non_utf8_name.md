@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: One file name that is not UTF-8 makes the whole `cdg review` fail
+- Advice: Rename the file
 - Scripts: `review_fails_on_non_utf8_name`
 - Finder: a model that tested checkouts
 - Trigger: The range has an agent's edit, and a new fixture whose name is in Latin-1. Plain use, with a rare input.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: security
 - Known issue: `cdg token revoke --user` leaves a sign-on valid whose address differs in letter case
+- Advice: Find every spelling in `cdg token list`, and revoke each
 - Scripts: `revocation_misses_address_in_other_case`
 - Finder: a model that tested the cluster
 - Trigger: One account (one `sub`) signs on as `Dana.Reed@example.com`, and after a directory change as `dana.reed@example.com`. The administrator revokes the second. An uncommon combination; with only the capitalized spelling, the command fails clearly.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: A second merge of a fork deletes or shrinks comments on a function that both sides added
+- Advice: Add the comment again
 - Scripts: `second_merge_detaches_comment`
 - Finder: a model that tested merges
 - Trigger: `main` and a fork add an equal function, and `main` merges the fork. The fork edits one line of it, and `main` merges again. No merge has a conflict.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: A graceful shutdown demotes a node that has been down for 0.2 s, so two running nodes stay unavailable; SIGKILL does not
+- Advice: Check that the cluster is healthy before you stop a node, and start that node again
 - Scripts: `shutdown_demotes_restarting_node`
 - Finder: a model that tested the cluster
 - Trigger: Two ordinary faults within a second, on three nodes. Node 1 crashes, and restarts after 1 s with its marker. Meanwhile node 2 gets SIGTERM, and stays down.

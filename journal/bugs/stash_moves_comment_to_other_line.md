@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: After `git stash` and `git stash pop`, `cdg comment` lists a comment at an unrelated line, with no notice
+- Advice: Read comments in the viewer, which follows restored text
 - Scripts: `stash_moves_comment_to_other_line`
 - Finder: a model that tested checkouts
 - Trigger: Comment on an uncommitted line; `git stash`; a scan, as a watcher's; `git stash pop`.

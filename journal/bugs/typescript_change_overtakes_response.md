@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: The TypeScript client emits a change before earlier responses resolve, so a follower misses it
+- Advice: Add the listener before `subscribe`, and compare the version of each change with that of your read
 - Scripts: `typescript_change_overtakes_response`
 - Finder: a model that tested the clients
 - Trigger: `since`: `await replica.subscribe({ since })`, then `replica.on("change", ...)`. `read`: a subscriber awaits `readFile` while an edit follows it.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: After an uncommitted edit of 3,000 files, the first prompt of each later conversation blocks the agent for up to a minute
+- Advice: Commit before the next conversation
 - Scripts: `uncommitted_edits_block_next_prompt`
 - Finder: a model that tested blame
 - Trigger: After `cdg enable`, one call (a codemod or formatter) changes a line in many files. They stay uncommitted, and another conversation starts.

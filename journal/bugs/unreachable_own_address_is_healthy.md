@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: A node that cannot dial its own address serves no user, but keeps its threads and is reported healthy
+- Advice: Make sure that each node can connect to its own address
 - Scripts: `unreachable_own_address_is_healthy`
 - Finder: a model that tested the operator's tools
 - Trigger: Clients and peers reach a node, but it does not reach itself: a NAT without hairpinning (`no_hairpin`), or a new pod whose resolver still has its previous IP address (`late_name`).

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: With user hooks and project hooks, each prompt is recorded twice and each call three times
+- Advice: Use either `cdg enable` or `cdg hook install`
 - Scripts: `user_and_project_hooks_record_twice`
 - Finder: a model that tested blame
 - Trigger: Run `cdg enable`, then `cdg hook install` in that repository, and use Gemini CLI or Copilot CLI. Each agent runs both hooks.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: With about 67 worktrees, the watcher exhausts the usual limit of 1,024 open files and exits
+- Advice: Raise the limit of open files
 - Scripts: `watcher_omits_worktrees_at_file_limit`
 - Finder: a model that tested checkouts
 - Trigger: A repository has 75 git worktrees with threads, and the soft open file limit is 1,024, below a higher hard limit. By the same rate, the macOS default of 256 allows 16.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: Beside a dead node, a 3 s pause or reboot removes a witness until that node returns, so the next tolerated failure stops the thread
+- Advice: Replace a dead node soon
 - Scripts: `witness_is_dropped_beside_dead_node`
 - Finder: a model that tested the cluster
 - Trigger: Ordinary faults in sequence. Three nodes and a witness: a voter dies, the host pauses for 3 s, later the host dies and the first node returns. Five nodes: a voter dies, a witness reboots, later the other witness dies.

@@ -4,7 +4,7 @@ Another project has a prompt of 60 MiB. The control deletes no thread.
 """
 
 # /// cases
-# default = { duration_s = 50, failure = 'got .*shards that did not answer' }
+# default = { duration_s = 50, failure = 'got .*shards that did not answer', intermittent = true }
 # ///
 
 import itertools

@@ -6,7 +6,7 @@ indentation.
 """
 
 # /// cases
-# default = { duration_s = 25, failure = 'got ..tables.: .*unavailable' }
+# default = { duration_s = 25, failure = 'got ..tables.: .*unavailable', intermittent = true }
 # ///
 
 import textwrap

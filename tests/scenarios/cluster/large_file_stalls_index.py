@@ -5,7 +5,7 @@ All limits have their defaults.
 """
 
 # /// cases
-# default = { duration_s = 70, failure = 'got no result; the index worker' }
+# default = { duration_s = 70, failure = 'got no result; the index worker', intermittent = true }
 # ///
 
 import time

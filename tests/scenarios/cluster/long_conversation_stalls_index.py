@@ -5,7 +5,9 @@ has none.
 """
 
 # /// cases
-# default = { duration_s = 75, failure = 'got no result, and \d+ s of CPU time' }
+# default.duration_s = 75
+# default.failure = 'got no result, and \d+ s of CPU time'
+# default.intermittent = true
 # ///
 
 import time

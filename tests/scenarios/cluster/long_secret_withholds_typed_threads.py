@@ -5,7 +5,7 @@ the text, which has 48 kB. In the control it has 48 bytes.
 """
 
 # /// cases
-# default = { duration_s = 30, failure = 'got ..typed.: .*unavailable' }
+# default = { duration_s = 30, failure = 'got ..typed.: .*unavailable', intermittent = true }
 # ///
 
 import random

@@ -5,7 +5,9 @@ same size, and the text in 300 lines.
 """
 
 # /// cases
-# default = { duration_s = 110, failure = 'got .*is being searched for a redacted text' }
+# default.duration_s = 110
+# default.failure = 'got .*is being searched for a redacted text'
+# default.intermittent = true
 # ///
 
 import time

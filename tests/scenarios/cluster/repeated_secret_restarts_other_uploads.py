@@ -8,6 +8,7 @@ and takes about 7 s on its link. In the control, the agent's messages do not con
 # default.duration_s = 65
 # default.needs = ["tc"]
 # default.failure = 'got .*MB sent: unavailable: sync did not finish'
+# default.intermittent = true
 # ///
 
 import time

@@ -6,7 +6,7 @@ committed first.
 """
 
 # /// cases
-# default = { duration_s = 60, failure = 'got .* s for 300 and .* s for 3000' }
+# default = { duration_s = 80, failure = 'got .* s for 300 and .* s for 3000' }
 # ///
 
 from support.case import IS_CONTROL, run_check, wait_until

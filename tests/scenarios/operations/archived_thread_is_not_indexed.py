@@ -5,7 +5,7 @@ search gets 90 s. In the control the link has no limit.
 """
 
 # /// cases
-# default = { duration_s = 115, failure = 'got .not found' }
+# default = { duration_s = 115, failure = 'got .not found', intermittent = true }
 # ///
 
 import json

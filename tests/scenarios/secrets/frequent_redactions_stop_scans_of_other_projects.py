@@ -9,8 +9,10 @@ that follows the upload must erase it.
 """
 
 # /// cases
-# default = { duration_s = 45, failure = 'got ..is_redacted.: False' }
-# typed_copy = { duration_s = 45, failure = 'got ..new_replica_has_secret.: True' }
+# default = { duration_s = 45, failure = 'got ..is_redacted.: False', intermittent = true }
+# typed_copy.duration_s = 45
+# typed_copy.failure = 'got ..new_replica_has_secret.: True'
+# typed_copy.intermittent = true
 # ///
 
 import sys

@@ -6,7 +6,9 @@ control redacts an ASCII password.
 """
 
 # /// cases
-# default = { duration_s = 140, failure = 'got .*is being searched for a redacted text' }
+# default.duration_s = 140
+# default.failure = 'got .*is being searched for a redacted text'
+# default.large = true
 # ///
 
 from support.case import IS_CONTROL, run_comparison

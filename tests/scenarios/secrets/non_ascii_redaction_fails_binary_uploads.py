@@ -7,8 +7,8 @@ long_text: the redacted text is a list of customers of 95 KB, and the file has 2
 """
 
 # /// cases
-# default = { duration_s = 75, failure = 'got .*sync made no progress' }
-# long_text = { duration_s = 70, failure = 'got .*sync made no progress' }
+# default = { duration_s = 75, failure = 'got .*sync made no progress', intermittent = true }
+# long_text = { duration_s = 70, failure = 'got .*sync made no progress', intermittent = true }
 # ///
 
 import random

@@ -7,13 +7,13 @@ control omits the redaction.
 """
 
 # /// cases
-# default = { duration_s = 60, failure = 'got ..exit_statuses.: \[-6' }
+# default = { duration_s = 60, failure = 'got ..exit_statuses.: \[-6', large = true }
 # ///
 
 import resource
 import time
 
-from support.case import IS_CONTROL, run_comparison, wait_until
+from support.case import IS_CONTROL, require_trigger, run_comparison, wait_until
 from support.directories import SECRET, THREAD, create_repository, start_cluster
 from support.operations import read_metrics
 
@@ -47,7 +47,10 @@ def compute_results():
     with (owner.root / "disk.img").open("wb") as file:
         for _ in range(FILE_MIB):
             file.write(bytes(range(256)) * 4096)
-    owner.run_shell("cdg sync; rm disk.img; cdg sync")
+    result = owner.run_shell("cdg sync; rm disk.img; cdg sync", check=False)
+    # See journal/bugs/node_exits_at_data_limit_with_large_blob.md.
+    require_trigger(cluster.nodes[1].poll() is None, "the node has exited before the redaction")
+    assert result.returncode == 0, result.stderr
     with cluster.open_replica(THREAD) as replica:
         replica.call_method("sync")
     other.run_shell("cdg init --thread shop/other; cdg sync")

@@ -2,8 +2,8 @@
 
 Two threads import one file. For an offline replica of the second thread, a redaction in the first
 and no redaction are twins: it must show the same text in both. After a sync it must equal a new
-replica. With `unsynced`, the offline and the new replica must differ in their versions if they differ
-in their text. --control omits the redaction.
+replica. With `unsynced`, the offline and the new replica must differ in their versions if they
+differ in their text. --control omits the redaction.
 """
 
 # /// cases

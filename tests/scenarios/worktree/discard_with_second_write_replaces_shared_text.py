@@ -1,5 +1,5 @@
-"""A guest's `git clean` must not replace the owner's copy of an uncommitted file, although the guest
-writes that path again before the next scan. --control scans after `git clean`.
+"""A guest's `git clean` must not replace the owner's copy of an uncommitted file, although the
+guest writes that path again before the next scan. --control scans after `git clean`.
 """
 
 # /// cases

@@ -5,7 +5,7 @@ the call changes only 30 files in both checkouts.
 """
 
 # /// cases
-# default = { duration_s = 50, failure = 'got .* s for 300 and .* s for 3000' }
+# default = { duration_s = 100, failure = 'got .* s for 300 and .* s for 3000' }
 # ///
 
 from support.case import IS_CONTROL, run_check

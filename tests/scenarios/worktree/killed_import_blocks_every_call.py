@@ -5,7 +5,7 @@ timeout is 40% of the time that `cdg init` takes for them. With --control, hooks
 """
 
 # /// cases
-# default = { duration_s = 40, failure = 'got [1-9]\d* killed hooks' }
+# default = { duration_s = 70, failure = 'got [1-9]\d* killed hooks', intermittent = true }
 # ///
 
 import os

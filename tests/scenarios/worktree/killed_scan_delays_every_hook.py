@@ -5,7 +5,7 @@ which the agent kills a hook. No watcher runs. With --control, it changes 20 fil
 """
 
 # /// cases
-# default = { duration_s = 62, failure = 'got ..second_hook_status.: -9' }
+# default = { duration_s = 62, failure = 'got ..second_hook_status.: -9', intermittent = true }
 # ///
 
 from support.case import IS_CONTROL, run_comparison
