@@ -34,7 +34,8 @@ pub enum StorageError {
     /// The kernel may have dropped the unsynced pages, so a second sync would prove nothing.
     #[error("cannot sync {file}: {source}")]
     Sync { file: String, source: io::Error },
-    /// The failure does not indicate damage, for example a missing permission.
+    /// The failure does not prove damage, for example a missing permission. Even an I/O error may end,
+    /// and all nodes may have it at once, so no repair may discard the file.
     #[error("cannot read {file}: {source}")]
     Read { file: String, source: io::Error },
 }
@@ -72,7 +73,7 @@ impl StorageError {
             source.kind(),
             io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
         );
-        if is_missing || source.raw_os_error() == Some(libc::EIO) {
+        if is_missing {
             return Self::new_corrupt(file, source);
         }
         let file = file.to_string();
