@@ -261,9 +261,15 @@ impl Redactor<'_> {
         mut found: Occurrences,
     ) -> Result<()> {
         let store = &thread.store;
-        found
-            .redaction
-            .exclude_blob_ranges(&self.reused_blob_ranges);
+        if self.request.get_text().is_none() {
+            (found.redaction).exclude_blob_ranges(&self.reused_blob_ranges);
+        } else if found.exclude_reused_ranges(&self.reused_blob_ranges, &self.blob_ranges) {
+            self.report.failures.push(format!(
+                "replacements reuse every character of an imported copy, so only those of thread {:?} keep \
+                 theirs; the others get placeholders, and git has the imported text",
+                store.get_thread()
+            ));
+        }
         self.blob_ranges.extend(&found.redaction.blob_ranges);
         let report = ThreadReport::new(store.get_thread(), &found);
         if !self.request.is_dry_run && !found.redaction.is_empty() {
@@ -314,8 +320,7 @@ impl Redactor<'_> {
                 found.redaction.blobs.push(blob);
             }
         }
-        self.reused_blob_ranges
-            .append(&mut found.reused_blob_ranges);
+        (self.reused_blob_ranges).extend(&found.reused_blob_ranges);
         Ok(found)
     }
 }

@@ -24,6 +24,7 @@ use cdg_graph::DeltaId;
 use self::blob_search::BinaryRanges;
 pub use self::remnants::Remnant;
 use self::replacements::SecretForms;
+use self::replacements::list_covered_ranges;
 use self::selection::Selection;
 pub use self::traversal::TextBounds;
 use crate::cache::ChunkPart;
@@ -87,6 +88,49 @@ pub struct Occurrences {
 }
 
 impl Occurrences {
+    /// Omits from the redaction the `reused_ranges` of all threads, which include this one's. A copy
+    /// that would then stay whole keeps only what this thread has reused, unless `erased_ranges`
+    /// has a part of it. Returns whether there is such a copy.
+    pub fn exclude_reused_ranges(
+        &mut self,
+        reused_ranges: &[BlobRange],
+        erased_ranges: &BTreeSet<BlobRange>,
+    ) -> bool {
+        fn group_offsets<'a>(
+            ranges: impl IntoIterator<Item = &'a BlobRange>,
+        ) -> BTreeMap<BlobId, Vec<Range<u32>>> {
+            let mut groups = BTreeMap::<_, Vec<_>>::new();
+            for range in ranges.into_iter().filter(|range| range.is_text) {
+                (groups.entry(range.blob).or_default())
+                    .push(range.offset..range.offset + range.length);
+            }
+            groups.values_mut().for_each(join_ranges);
+            groups
+        }
+        let (mut kept, mut erased) = (group_offsets(reused_ranges), group_offsets(erased_ranges));
+        let mut whole_copies = group_offsets(
+            self.redaction
+                .blob_ranges
+                .iter()
+                .chain(&self.reused_blob_ranges),
+        );
+        for (blob, copies) in &mut whole_copies {
+            let erased = erased.remove(blob).unwrap_or_default();
+            let kept = subtract_ranges(&kept.remove(blob).unwrap_or_default(), &erased);
+            *copies = list_covered_ranges(copies, kept);
+        }
+        let is_in_whole_copy = |range: &mut BlobRange| {
+            range.is_text
+                && (whole_copies.get(&range.blob).into_iter().flatten())
+                    .any(|copy| copy.contains(&range.offset))
+        };
+        let required = Vec::from_iter(self.redaction.blob_ranges.extract_if(.., is_in_whole_copy));
+        self.redaction.exclude_blob_ranges(reused_ranges);
+        self.redaction.blob_ranges.extend(&required);
+        self.redaction.blob_ranges.sort_unstable();
+        !required.is_empty()
+    }
+
     /// Adds the result of another search of the same thread.
     pub fn append(&mut self, mut other: Self) {
         self.redaction.ranges.append(&mut other.redaction.ranges);
@@ -122,6 +166,10 @@ pub enum SearchGap {
         "file {0:?} was imported with part of the text, and other threads may share it, so that part was kept; --text erases it if you pass only that part"
     )]
     ImportedFragment(Arc<str>),
+    #[error(
+        "file {path:?} on branch {branch:?} gets placeholders in the value that replaced the text, because other replacements keep all its other characters; git has the imported text"
+    )]
+    ErasedReplacement { path: Arc<str>, branch: Arc<str> },
 }
 
 /// Lists the occurrences of `pattern` in `text`, in Unicode scalar values.

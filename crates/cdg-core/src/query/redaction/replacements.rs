@@ -15,7 +15,7 @@ use rustc_hash::FxHashSet;
 use super::selection::{Selection, VisibleSpan};
 use super::{SearchGap, clip_ranges, find_occurrences, subtract_ranges};
 use crate::query::join_ranges;
-use crate::{Document, Error, HELD_BRANCH_PREFIX, Result, Source};
+use crate::{Document, Error, HELD_BRANCH_PREFIX, MAIN_BRANCH, Result, Source};
 
 /// A shorter part of a secret is neither erased as a prefix nor reported.
 const MIN_FRAGMENT_LENGTH: usize = 8;
@@ -28,6 +28,22 @@ pub(super) fn get_min_reported_length(secret: &str) -> usize {
 /// As [`get_min_reported_length`], for a secret of `scalar_count` characters.
 pub(super) fn get_min_fragment_length(scalar_count: usize) -> usize {
     MIN_FRAGMENT_LENGTH.min(scalar_count / 2 + 1)
+}
+
+/// Lists those of `copies` that `kept` covers entirely.
+///
+/// A blob that kept a whole copy could never be served again, so the replacement that would complete one
+/// keeps nothing of it.
+pub(super) fn list_covered_ranges(
+    copies: &[Range<u32>],
+    mut kept: Vec<Range<u32>>,
+) -> Vec<Range<u32>> {
+    join_ranges(&mut kept);
+    let is_covered = |copy: &&Range<u32>| {
+        let index = kept.partition_point(|range| range.end <= copy.start);
+        (kept.get(index)).is_some_and(|range| range.start <= copy.start && copy.end <= range.end)
+    };
+    copies.iter().filter(is_covered).cloned().collect()
 }
 
 /// The forms in which selected characters are still the secret.
@@ -183,6 +199,7 @@ impl<S: Source> Document<S> {
         gaps: &mut BTreeSet<SearchGap>,
     ) -> Result<Selection> {
         let mut heads = self.list_head_clocks()?;
+        heads.sort_by_key(|(branch, _)| &**branch != MAIN_BRANCH);
         let mut clocks = FxHashSet::from_iter(secret.selected_head);
         heads.retain(|&(_, clock)| clocks.insert(clock));
         let min_reported_length = get_min_reported_length(secret.text);
@@ -206,6 +223,35 @@ impl<S: Source> Document<S> {
                 if !reformatted.is_empty() && self.is_file_removed(branch, state.entry.file)? {
                     ranges = subtract_ranges(&ranges, &reformatted);
                 }
+                let mut parts = Vec::new();
+                for span in spans {
+                    let start = span.range.start;
+                    let clipped = clip_ranges(&ranges, span.get_file_range());
+                    parts.extend(
+                        clipped.map(|part| (span.key, start + part.start..start + part.end)),
+                    );
+                }
+                if secret.is_searched_in_blobs {
+                    let key = (state.entry.file, None);
+                    let mut kept = reused.0.get(&key).cloned().unwrap_or_default();
+                    kept.extend(
+                        (parts.iter())
+                            .filter(|(other, _)| *other == key)
+                            .map(|(_, part)| part.clone()),
+                    );
+                    for copy in
+                        list_covered_ranges(selection.0.get(&key).map_or(&[], Vec::as_slice), kept)
+                    {
+                        parts.retain(|(other, part)| *other != key || !copy.contains(&part.start));
+                        gaps.insert(SearchGap::ErasedReplacement {
+                            path: state.entry.path.clone(),
+                            branch: branch.clone(),
+                        });
+                    }
+                }
+                if parts.is_empty() {
+                    continue;
+                }
                 // If only separators have changed, short fragments add up to the whole secret.
                 let fragments = BTreeSet::from_iter(
                     (ranges.iter()).map(|range| &text[range.start as usize..range.end as usize]),
@@ -221,11 +267,8 @@ impl<S: Source> Document<S> {
                         branch: branch.clone(),
                     });
                 }
-                for span in spans {
-                    let start = span.range.start;
-                    for part in clip_ranges(&ranges, span.get_file_range()) {
-                        reused.add_range(span.key, start + part.start..start + part.end);
-                    }
+                for (key, part) in parts {
+                    reused.add_range(key, part);
                 }
             }
         }
