@@ -20,6 +20,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Reviving characters](revival.md)
 - [What a merge may conclude from its base](merge-doubts.md)
 - [Postconditions of a merge](merge-postconditions.md)
+- [A decision covers only what its user saw](merge-decisions.md)
 - [The windows of the three-way check](merge-windows.md)
 - [Offsets in UTF-8 and UTF-16](offset-units.md)
 - [Reading forks without merging them](overlay.md)

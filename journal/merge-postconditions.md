@@ -51,7 +51,7 @@ Of the merges of clean sides, 26.7% conflict, against 26.6% before.
 `cdg-bench git-merges` gives the same counts as before: no wrong file, and extra conflicts in 6 of git/git's 5,051 clean files, 0 of rust-lang/cargo's 521 and 0 of psf/requests' 413.
 
 **What stands in the way.** A conflict of lines is derived from the latest edits at a position, and whether a user has decided it is inferred from later edits. Most remaining histories break
-that inference. Ending a conflict only by a record of what its user saw would remove the inference, but needs a new operation from every writer. It was not built.
+that inference. Ending a conflict only by a record of what its user saw would remove the inference, but needs a new operation from every writer. It was not built then; [a later design](merge-decisions.md) needs no operation.
 
 The postconditions do not cover [`crossed_merge_revives_discarded_line`](bugs/crossed_merge_revives_discarded_line.md), which is a needless conflict and no missing one.
 

@@ -5,7 +5,7 @@ Both branches have merged the insertion of that line with the deletion of the li
 """
 
 # /// cases
-# default = { duration_s = 2, failure = 'got True$' }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

@@ -17,9 +17,9 @@ use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
 use crate::{Conflict, ConflictKind, Document, Error, Result, Source, Unit};
 
-const OVERLAP_INDEX_NAME: &str = "overlaps-10";
+const OVERLAP_INDEX_NAME: &str = "overlaps-11";
 /// Whether each file has an overlap. It is far smaller than the overlaps themselves.
-const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-9";
+const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-10";
 
 /// The result of [`Document::check_paths`]. All other paths have no conflict.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -358,9 +358,15 @@ impl ConflictFinder<'_> {
         tree: &Tree,
         writes: &FileWrites,
     ) -> Vec<Conflict> {
-        (tree.find_state(writes.file)).map_or(Vec::new(), |state| {
+        let mut conflicts = (tree.find_state(writes.file)).map_or(Vec::new(), |state| {
             self.list_conflicts_after(&state, &writes.operations)
-        })
+        });
+        // A listing omits a recorded conflict whose sides a resolution has seen.
+        let resolutions = self.list_resolutions(writes.file);
+        conflicts.retain(|conflict| {
+            !has_common_descendant(&self.index.graph, &conflict.deltas, &resolutions)
+        });
+        conflicts
     }
 
     /// As [`Self::list_remaining_conflicts`], for the `operations` of the file of `state`.

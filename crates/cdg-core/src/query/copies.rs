@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use cdg_delta::{CharacterId, FileId};
 use cdg_graph::{Clock, DeltaId, Graph};
-use cdg_text::{Fragment, Weave};
+use cdg_text::{CancelledDeletion, Fragment, Weave};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -80,11 +80,22 @@ struct Part {
     content_start: u32,
     insertion: Option<DeltaId>,
     deleters: SmallVec<[DeltaId; 2]>,
+    cancelled_deletions: Vec<CancelledDeletion>,
 }
 
 impl Part {
     fn get_end_offset(&self) -> u32 {
         self.offset + self.indexes.len() as u32 * u32::from(self.deleters.is_empty())
+    }
+
+    /// Returns whether it is visible now, but was not in the version of `delta`.
+    fn has_appeared_since(&self, graph: &Graph, delta: DeltaId) -> bool {
+        let is_seen = |id| graph.is_ancestor(id, delta);
+        self.deleters.is_empty()
+            && (!self.insertion.is_none_or(is_seen)
+                || (self.cancelled_deletions.iter()).any(|deletion| {
+                    is_seen(deletion.id) && !deletion.revivals.iter().copied().any(is_seen)
+                }))
     }
 }
 
@@ -103,6 +114,7 @@ fn list_parts<'a>(fragment: &'a Fragment<'_>) -> impl Iterator<Item = Part> + 'a
                 content_start: fragment.content_start + index,
                 insertion,
                 deleters: deleters.collect(),
+                cancelled_deletions: fragment.cancelled_deletions.to_vec(),
             }
         })
 }
@@ -386,7 +398,7 @@ impl<S: Source> Document<S> {
     }
 }
 
-/// A merge's deletion of a duplicate, and a concurrent deletion.
+/// A merge's deletion or revival of a duplicate, and a concurrent deletion.
 pub(super) struct CrossedDeletions {
     /// The visible text between the two copies.
     pub range: Range<u32>,
@@ -396,7 +408,7 @@ pub(super) struct CrossedDeletions {
 }
 
 /// Finds where a merge has deleted one of two insertions at one position as a duplicate, while a writer who saw both
-/// deleted the other, or a user who saw only the duplicate deleted that.
+/// deleted the other, or a user who saw only one of them deleted that, and the other is visible.
 pub(super) fn list_crossed_deletions(
     index: &Index,
     (file, weave): (&FileRecord, &mut Weave),
@@ -418,9 +430,19 @@ pub(super) fn list_crossed_deletions(
             .any(|&id| id.actor == deletion.actor || graph.is_ancestor(id, deletion))
     };
     for (position, duplicate) in parts.iter().enumerate() {
-        let (deletions, user_deletions): (Vec<_>, Vec<_>) =
+        let (mut deletions, user_deletions): (Vec<_>, Vec<_>) =
             duplicate.deleters.iter().partition(|&&id| is_by_merge(id));
-        let is_duplicate = !deletions.is_empty();
+        // The two stay one text for a user, even if another merge has revived the duplicate.
+        let cancelled = Vec::from_iter(
+            duplicate
+                .cancelled_deletions
+                .iter()
+                .filter(|deletion| is_by_merge(deletion.id)),
+        );
+        if !user_deletions.is_empty() {
+            deletions.extend(cancelled.iter().map(|deletion| deletion.id));
+        }
+        let is_duplicate = !deletions.is_empty() || !cancelled.is_empty();
         let Some(insertion) = duplicate.insertion.filter(|_| is_duplicate) else {
             continue;
         };
@@ -443,6 +465,25 @@ pub(super) fn list_crossed_deletions(
             };
             let range =
                 duplicate.offset.min(other.offset)..duplicate.offset.max(other.get_end_offset());
+            for deletion in cancelled
+                .iter()
+                .filter(|deletion| graph.is_ancestor(other_insertion, deletion.id))
+            {
+                let other_deletions = (other.deleters.iter().copied()).filter(|&id| {
+                    duplicate.has_appeared_since(graph, id)
+                        && !is_by_merge(id)
+                        && !index.is_git_write(id)
+                });
+                let pairs = other_deletions
+                    .flat_map(|id| deletion.revivals.iter().map(move |&revival| [revival, id]));
+                crossings.extend(pairs.filter(|&pair| are_concurrent(graph, pair)).map(
+                    |deletions| CrossedDeletions {
+                        range: duplicate.offset..duplicate.get_end_offset(),
+                        deletions,
+                        lost_content: None,
+                    },
+                ));
+            }
             for &deletion in deletions
                 .iter()
                 .filter(|&&id| graph.is_ancestor(other_insertion, id))
@@ -453,9 +494,8 @@ pub(super) fn list_crossed_deletions(
                         && !has_deletion_of(other, deletion)
                         && !has_deletion_of(duplicate, id)
                 });
-                let missed_deletions = (user_deletions.iter()).filter(|&&id| {
-                    other.deleters.is_empty() && !graph.is_ancestor(other_insertion, id)
-                });
+                let missed_deletions =
+                    (user_deletions.iter()).filter(|&&id| other.has_appeared_since(graph, id));
                 let pairs = other_deletions
                     .chain(missed_deletions)
                     .map(|&id| [deletion, id]);

@@ -92,8 +92,13 @@ impl<S: Source> RelatedFiles<'_, S> {
                 })
         });
         let latest_ids = graph.reduce_frontier(&Vec::from_iter(writes.iter().map(|write| write.0)));
+        writes.retain(|(id, ..)| latest_ids.contains(id));
+        // A resolution has not seen a concurrent write by a user, and so does not overrule it.
+        let has_user_write = writes.iter().any(|(id, ..)| id.actor >= MIN_USER_ACTOR);
         writes.is_empty()
-            || (writes.iter()).any(|(id, written, _)| *written == value && latest_ids.contains(id))
+            || (writes.iter()).any(|(id, written, _)| {
+                *written == value && (id.actor >= MIN_USER_ACTOR || !has_user_write)
+            })
     }
 
     /// Returns whether a user of one side has removed `file`, and that side shows none of the files that it has got since,

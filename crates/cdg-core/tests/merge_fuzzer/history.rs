@@ -64,8 +64,44 @@ pub struct History {
 }
 
 impl History {
-    /// Each history uses a random subset of the kinds of changes, so that rare combinations are dense in some.
+    /// A `seed` above 32 bits gives a mutation of the history of its low 32 bits.
     pub fn generate(seed: u64) -> Self {
+        let mut history = Self::generate_original(seed & u64::from(u32::MAX));
+        if seed >> 32 != 0 {
+            history.mutate(&mut StdRng::seed_from_u64(seed));
+        }
+        history
+    }
+
+    /// Changes up to four steps. Histories that are near a former failure fail far more often than new ones.
+    fn mutate(&mut self, rng: &mut StdRng) {
+        let other_steps = Self::generate_original(rng.random()).steps;
+        for _ in 0..rng.random_range(1..=4) {
+            let [index, other_index] = [(); 2].map(|()| rng.random_range(1..self.steps.len()));
+            // Equal seeds would give two transactions one actor.
+            let new_step = Step {
+                seed: rng.random(),
+                ..*other_steps[1..].choose(rng).unwrap()
+            };
+            match rng.random_range(0..6) {
+                0 => _ = self.steps.remove(index),
+                1 => self.steps.insert(index, new_step),
+                2 => self.steps.push(new_step),
+                3 => self.steps.insert(
+                    index,
+                    Step {
+                        seed: new_step.seed,
+                        ..self.steps[other_index]
+                    },
+                ),
+                4 => self.steps.swap(index, other_index),
+                _ => self.steps[index].seed = new_step.seed,
+            }
+        }
+    }
+
+    /// Each history uses a random subset of the kinds of changes, so that rare combinations are dense in some.
+    fn generate_original(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut changes = vec![Change::InsertLine, Change::InsertLine, Change::DeleteLine];
         for change in [

@@ -1,7 +1,8 @@
 //! Checks that no merge drops, revives or doubles a line, or overrides a path or a mode, outside a listed
 //! conflict, and that replicas agree.
 //!
-//! `CDG_SEED` sets the first seed and `CDG_SEED_COUNT` the number of histories. A failure prints the
+//! `CDG_SEED` sets the first seed and `CDG_SEED_COUNT` the number of histories. With `CDG_MUTATE=1`, they are
+//! mutations of the histories in `regressions.txt`. A failure prints the
 //! shrunk history: the replica, the branch, the action, and then each file and each `!conflict`. The writes
 //! of a merge precede it, each after a `+`.
 
@@ -29,6 +30,11 @@ fn run_history(history: &History) -> Result<Statistics, String> {
     }
 }
 
+fn list_regression_seeds() -> Vec<u64> {
+    let lines = include_str!("regressions.txt").lines();
+    lines.map(|line| line.parse().unwrap()).collect()
+}
+
 /// Shrinks the failing histories of `seeds`, and returns their logs, the shortest first.
 fn describe_failures(seeds: &[u64]) -> String {
     let reports = seeds
@@ -49,9 +55,18 @@ fn merges_keep_every_edit_outside_their_conflicts() {
         |name, default| std::env::var(name).map_or(default, |value| value.parse::<u64>().unwrap());
     let first_seed = read_setting("CDG_SEED", 0);
     let seeds = first_seed..first_seed + read_setting("CDG_SEED_COUNT", 3000);
-    let results = seeds
-        .into_par_iter()
-        .map(|seed| run_history(&History::generate(seed)).map_err(|_| seed));
+    let (is_mutated, original_seeds) =
+        (read_setting("CDG_MUTATE", 0) != 0, list_regression_seeds());
+    let results = seeds.into_par_iter().map(|mut seed| {
+        if is_mutated {
+            let original_seed = original_seeds[seed as usize % original_seeds.len()];
+            seed = (seed + 1) << 32 | u64::from(original_seed as u32);
+        }
+        run_history(&History::generate(seed)).map_err(|report| {
+            println!("failed {seed}: {}", report.lines().next().unwrap());
+            seed
+        })
+    });
     let (mut total, mut failed_seeds) = (Statistics::default(), Vec::new());
     for result in results.collect::<Vec<_>>() {
         match result {
@@ -77,19 +92,30 @@ fn merges_keep_every_edit_outside_their_conflicts() {
 
 #[test]
 fn histories_that_once_violated_the_ledger_keep_every_edit() {
-    let seeds = include_str!("regressions.txt")
-        .lines()
-        .map(|line| line.parse().unwrap());
-    let seeds =
-        Vec::from_iter(seeds.filter(|&seed| run_history(&History::generate(seed)).is_err()));
+    let mut seeds = list_regression_seeds();
+    seeds.retain(|&seed| run_history(&History::generate(seed)).is_err());
     assert!(seeds.is_empty(), "\n{}", describe_failures(&seeds));
+}
+
+#[test]
+fn the_known_rare_histories_keep_every_edit() {
+    let mut seeds = vec![21092961, 22005646, 23182486, 33069105, 33072716];
+    seeds.retain(|&seed| run_history(&History::generate(seed)).is_err());
+    assert!(seeds.is_empty(), "the seeds {seeds:?} violate the ledger");
 }
 
 /// An open bug, described in `journal/bugs/rare_merge_histories_lose_edits.md`.
 #[test]
 #[should_panic(expected = "violate the ledger")]
-fn the_known_rare_histories_keep_every_edit() {
-    let mut seeds = vec![21092961, 22005646, 23182486, 33069105, 33072716];
+fn the_remaining_rare_histories_keep_every_edit() {
+    let mut seeds = vec![
+        40076883,
+        50002829,
+        50143956,
+        35944590400528,
+        109263972086771,
+        130111763281740,
+    ];
     seeds.retain(|&seed| run_history(&History::generate(seed)).is_err());
     assert!(seeds.is_empty(), "the seeds {seeds:?} violate the ledger");
 }

@@ -1,10 +1,12 @@
 //! Runs a history on real documents, and compares each changed branch head with the ledger.
 
+use std::collections::HashMap;
 use std::fmt::Write;
+use std::rc::Rc;
 
 use cdg_core::{Commit, Document, MAIN_BRANCH, MemorySource, Transaction, Unit, Writer};
 use cdg_delta::{FileMode, GitRecord, Operation, Origin, Run};
-use cdg_graph::ActorId;
+use cdg_graph::{ActorId, Frontier};
 use rand::prelude::*;
 
 use crate::history::{Action, Change, FILE_NAMES, History, Step};
@@ -32,6 +34,8 @@ pub struct Statistics {
 struct Replica {
     document: Document<MemorySource>,
     received: Version,
+    /// The result of the first read of each version. The final comparison of the replicas reads again.
+    observations: HashMap<Frontier, Rc<Observation>>,
 }
 
 /// A branch on one replica.
@@ -168,10 +172,16 @@ impl Simulation {
             .fold(0, |union, (_, version, _)| union | version)
     }
 
-    fn observe_head(&mut self, head: &Head) -> Observation {
-        let document = &mut self.replicas[head.replica].document;
-        let version = document.get_head(&head.branch).unwrap();
-        Observation::read(document, &version)
+    fn observe_head(&mut self, head: &Head) -> Rc<Observation> {
+        let Replica {
+            document,
+            observations,
+            ..
+        } = &mut self.replicas[head.replica];
+        let entry = observations.entry(document.get_head(&head.branch).unwrap());
+        let observation =
+            entry.or_insert_with_key(|version| Observation::read(document, version).into());
+        observation.clone()
     }
 
     fn list_deviations(&self, head: &Head, observation: &Observation) -> Vec<Deviation> {
@@ -625,7 +635,7 @@ impl Simulation {
         self.save_commit(head, parents, true, commit);
         let result = self.observe_head(head);
         for word in result.list_words() {
-            let is_united = [sides[0], sides[1], &result]
+            let is_united = [sides[0], sides[1], &*result]
                 .iter()
                 .all(|observation| observation.count_word(word) == 1);
             if is_united
@@ -678,10 +688,18 @@ impl Simulation {
         }
         let versions = [head, source].map(|side| self.get_version(side));
         let parents = versions[0] | versions[1];
-        self.save_merge(head, parents, commit, sides.each_ref());
+        self.save_merge(head, parents, commit, sides.each_ref().map(Rc::as_ref));
         self.ledger.add_merge_sides(versions);
         self.check_head(head, &format!("merge {}", source.branch))?;
         let result = self.observe_head(head);
+        // A merge leaves only git's changes out.
+        let has_git_change = list_transactions(versions[1] & !versions[0]).any(|index| {
+            let mut runs = self.transactions[index].2.runs.iter();
+            runs.any(|run| matches!(run.header.operation, Operation::Git(_)))
+        });
+        if parents == versions[1] && !has_git_change && result != sides[1] {
+            return Err("DiffersFromOnlyChangedSide".into());
+        }
         // The sides have the word in different files at different paths, and users have removed both.
         let is_removed_twice = |word| {
             let [first, second] = sides

@@ -75,12 +75,12 @@ impl Version<'_> {
             || self.are_concurrent(first_root, second_root)
     }
 
-    /// Lists the offsets of the second copy of each such line, with the two deletions.
+    /// Lists the offsets of the second copy of each such line, with the two deletions, and whether each has kept a twin.
     pub fn list_lost_lines(
         &self,
         file: &File,
         concurrent_lines: &[usize],
-    ) -> Vec<(Range<usize>, [DeltaId; 2])> {
+    ) -> Vec<(Range<usize>, [DeltaId; 2], bool)> {
         let (mut lines, mut gaps) = (vec![String::new()], Vec::new());
         for character in &file.characters {
             let line = lines.len() - 1;
@@ -94,10 +94,10 @@ impl Version<'_> {
         let find_crossing = |indexes: [usize; 2], whole_count: u8| {
             let copies = indexes.map(|index| &file.characters[index]);
             let [first_start, second_start] = indexes.map(|index| get_start(gaps[index].0));
-            let are_twins = (whole_count == 2 && second_start - first_start <= 128)
-                || (whole_count > 0
-                    && (copies[0].origin.zip(copies[1].origin))
-                        .is_some_and(|pair| self.are_twin_insertions(pair.into())));
+            let are_twins = (copies[0].origin.zip(copies[1].origin))
+                .is_some_and(|pair| self.are_twin_insertions(pair.into()));
+            let are_copies = (whole_count == 2 && second_start - first_start <= 128)
+                || (whole_count > 0 && are_twins);
             let are_concurrent = copies[0].deleters.iter().all(|&first| {
                 (copies[1].deleters.iter()).all(|&second| self.are_concurrent(first, second))
             });
@@ -113,7 +113,12 @@ impl Version<'_> {
                 });
                 deletions.min()
             });
-            Some([first?, second?]).filter(|_| are_twins && are_concurrent)
+            let pair = [first?, second?];
+            let has_kept_twins = (0..2).all(|side| {
+                (copies[1 - side].origin)
+                    .is_none_or(|other| self.model.is_ancestor(other, pair[side]))
+            });
+            Some((pair, are_twins && has_kept_twins)).filter(|_| are_copies && are_concurrent)
         };
         let deleted_lines = Vec::from_iter(list_deleted_lines(file, &gaps, concurrent_lines));
         let races =
@@ -121,7 +126,7 @@ impl Version<'_> {
                 let (line, is_at_start) = gaps[*second];
                 let start = line.saturating_sub(128);
                 let earlier = deleted_lines[..count].iter().rev().take(8);
-                let pair = earlier
+                let (pair, has_kept_twins) = earlier
                     .filter(|((other, first), _)| other == text && gaps[*first].0 >= start)
                     .find_map(|&((_, first), is_first_whole)| {
                         find_crossing(
@@ -133,7 +138,7 @@ impl Version<'_> {
                 (lines[start..=line]
                     .iter()
                     .all(|other| other.trim_end() != text))
-                .then_some((range, pair))
+                .then_some((range, pair, has_kept_twins))
             });
         races.collect()
     }

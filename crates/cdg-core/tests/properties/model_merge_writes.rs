@@ -274,11 +274,20 @@ impl Version<'_> {
             let Some(insertion) = character.origin else {
                 continue;
             };
-            let (deletions, user_deletions): (Vec<_>, Vec<_>) =
+            let (mut deletions, user_deletions): (Vec<_>, Vec<_>) =
                 (character.deleters.iter()).partition(|&&id| self.is_merge_splice(file, id));
-            if deletions.is_empty() {
+            let mut cancellations = character.cancellations.clone();
+            cancellations.retain(|&(id, _)| self.is_merge_splice(file, id));
+            if !user_deletions.is_empty() {
+                deletions.extend(cancellations.iter().map(|(id, _)| id));
+            }
+            if deletions.is_empty() && cancellations.is_empty() {
                 continue;
             }
+            let has_appeared_since = |character: &Character, id: DeltaId| {
+                character.deleters.is_empty()
+                    && !character.is_visible_in(|other| self.model.is_ancestor(other, id))
+            };
             for (other_index, other) in file.characters.iter().enumerate() {
                 let between = &file.characters[index.min(other_index)..index.max(other_index)];
                 let is_at_same_position = between.iter().all(|between| {
@@ -295,6 +304,17 @@ impl Version<'_> {
                 };
                 let other_offset = get_offset(other_index);
                 let range = offset.min(other_offset)..offset.max(get_offset(other_index + 1));
+                for &(deletion, revival) in &cancellations {
+                    for &id in &other.deleters {
+                        if self.model.is_ancestor(other_insertion, deletion)
+                            && has_appeared_since(character, id)
+                            && !self.is_merge_splice(file, id)
+                            && !self.is_git_write(id)
+                        {
+                            pairs.push((offset..offset + 1, [revival, id]));
+                        }
+                    }
+                }
                 for &deletion in deletions
                     .iter()
                     .filter(|&&id| self.model.is_ancestor(other_insertion, id))
@@ -309,8 +329,7 @@ impl Version<'_> {
                         }
                     }
                     for &id in &user_deletions {
-                        if other.deleters.is_empty() && !self.model.is_ancestor(other_insertion, id)
-                        {
+                        if has_appeared_since(other, id) {
                             pairs.push((range.clone(), [deletion, id]));
                         }
                     }

@@ -196,7 +196,88 @@ impl Text<'_> {
             self.was_adjacent(edit, lines)
                 && !deletes_later_neighbor(edit)
                 && !has_unseen_deletion(edit.id)
+                && !self.has_unseen_edit(lines, sides, edit.id)
         })
+    }
+
+    fn has_unseen_edit(&self, lines: &Range<usize>, sides: &[DeltaId], decision: DeltaId) -> bool {
+        self.list_edits(lines).iter().any(|edit| {
+            !self.is_in_version(edit.id, &[decision])
+                && !sides.iter().all(|&side| {
+                    self.is_in_version(side, &[edit.id])
+                        || !self.list_checks([edit.id, side], None).is_empty()
+                })
+                && self.list_checks([edit.id, decision], None).is_empty()
+        })
+    }
+
+    fn list_latest_resolutions(&self) -> Vec<DeltaId> {
+        let resolutions = self.version.list_file_deltas(self.file.id, |operation| {
+            matches!(operation, Operation::Resolve { .. })
+        });
+        self.version.model.list_maximal(&resolutions).to_vec()
+    }
+
+    /// Lists the resolutions that have seen `sides`, and the other edits of `lines`.
+    fn list_resolutions(&self, lines: &Range<usize>, sides: &[DeltaId]) -> Vec<DeltaId> {
+        let mut resolutions = self.list_latest_resolutions();
+        resolutions.retain(|&id| {
+            sides.iter().all(|&side| self.is_in_version(side, &[id]))
+                && !self.has_unseen_edit(lines, sides, id)
+        });
+        resolutions
+    }
+
+    fn is_resolved(&self, lines: &Range<usize>, sides: &[DeltaId]) -> bool {
+        !self.list_resolutions(lines, sides).is_empty()
+    }
+
+    /// Returns the current lines of a region at the parents of `id`.
+    fn map_region(&self, id: DeltaId, (offset, length): (u32, u32)) -> Range<usize> {
+        let delta = &self.version.model.deltas[&id];
+        let (start, mut end) = self.file.map_range(delta, offset, length);
+        if length == 0 {
+            let (next, _) = self.file.map_range(delta, offset, 1);
+            let text_length = self.starts[self.starts.len() - 1] as u64;
+            end = if next < start { text_length } else { next };
+        }
+        self.find_lines(start, end)
+    }
+
+    /// Lists the offsets of each line that was revived in or beside an overlap, concurrently with its resolution.
+    fn list_unseen_revivals(&self) -> Vec<(Range<usize>, [DeltaId; 2])> {
+        let (version, mut races) = (self.version, Vec::new());
+        let revivals = version.list_file_deltas(self.file.id, |operation| {
+            matches!(operation, Operation::Revive { .. })
+        });
+        for id in self.list_latest_resolutions() {
+            let is_unseen = |&revival: &DeltaId| {
+                version.are_concurrent(revival, id)
+                    && self.list_checks([revival, id], None).is_empty()
+            };
+            if !revivals.iter().any(is_unseen) {
+                continue;
+            }
+            let parents = version
+                .model
+                .open_version(&version.model.deltas[&id].header.parents);
+            let files = parents.list_all_files().into_iter();
+            let overlaps = (files.filter(|file| file.id == self.file.id))
+                .flat_map(|file| parents.list_overlaps(&file));
+            for ((range, _), _) in overlaps {
+                let lines = self.map_region(id, (range.start as u32, range.len() as u32));
+                for edit in self.edits.iter().filter(|edit| edit.revived.is_some()) {
+                    let line = edit.slot / 2;
+                    if lines.start <= line + 1
+                        && line <= lines.end
+                        && version.are_concurrent(edit.id, id)
+                    {
+                        races.push((self.starts[line]..self.starts[line + 1], [edit.id, id]));
+                    }
+                }
+            }
+        }
+        races
     }
 
     fn is_corrected(&self, lines: &Range<usize>, sides: &[DeltaId]) -> bool {
@@ -250,8 +331,8 @@ impl Text<'_> {
     }
 
     /// A resolution or a check does not count if one of `tips` deletes a character there that it had, and `pair` had not.
-    fn is_settled(&self, pair: [DeltaId; 2], line: Option<usize>, tips: &[DeltaId]) -> bool {
-        let mut edits = line.map_or(Vec::new(), |line| self.list_edits(&(line..line)));
+    fn is_settled(&self, pair: [DeltaId; 2], line: usize, tips: &[DeltaId]) -> bool {
+        let mut edits = self.list_edits(&(line..line));
         edits.retain(|edit| {
             tips.contains(&edit.id) && !self.version.is_merge_splice(self.file, edit.id)
         });
@@ -263,13 +344,8 @@ impl Text<'_> {
                 }) || deleters.any(|&id| self.is_in_version(id, &[decision]))
             })
         };
-        let mut resolutions = self.version.list_file_deltas(self.file.id, |operation| {
-            matches!(operation, Operation::Resolve { .. })
-        });
-        resolutions.retain(|&id| self.version.descends_from_all(id, &pair));
-        resolutions
-            .iter()
-            .chain(&self.list_checks(pair, line))
+        (self.list_resolutions(&(line..line), &pair).iter())
+            .chain(&self.list_checks(pair, Some(line)))
             .any(is_current)
     }
 
@@ -280,7 +356,7 @@ impl Text<'_> {
         [tip, other]: [DeltaId; 2],
         tips: &[DeltaId],
     ) -> Option<bool> {
-        if self.is_settled([tip, other], Some(line), tips) {
+        if self.is_settled([tip, other], line, tips) {
             return Some(false);
         }
         let effects = self.list_effects(&(line..line), [&[tip], &[other]]);
@@ -312,7 +388,7 @@ impl Text<'_> {
     }
 
     fn has_conflict(&self, line: usize, tips: &[DeltaId]) -> bool {
-        if tips.len() < 2 || self.version.is_resolved(self.file, tips) {
+        if tips.len() < 2 || self.is_resolved(&(line..line), tips) {
             return false;
         }
         let mut distinct_tips = Vec::new();
@@ -465,16 +541,9 @@ impl Text<'_> {
         &mut self,
         id: DeltaId,
         record: &ConflictRecord,
-        (offset, length): (u32, u32),
+        region: (u32, u32),
     ) -> Option<Region> {
-        let delta = &self.version.model.deltas[&id];
-        let (start, mut end) = self.file.map_range(delta, offset, length);
-        if length == 0 {
-            let (next, _) = self.file.map_range(delta, offset, 1);
-            let text_length = self.starts[self.starts.len() - 1] as u64;
-            end = if next < start { text_length } else { next };
-        }
-        let lines = self.find_lines(start, end);
+        let lines = self.map_region(id, region);
         let widen_lines = |margin: usize| lines.start.saturating_sub(margin)..lines.end + margin;
         let list_effects =
             |margin| self.list_effects(&widen_lines(margin), [&record.sides[0], &record.sides[1]]);
@@ -527,7 +596,8 @@ impl Text<'_> {
             &sides[..]
         };
         if self.is_live_typing(&effects, &hidden_ids)
-            || self.version.is_resolved(self.file, seen_deltas)
+            || self.is_resolved(&lines, seen_deltas)
+            || self.is_resolved(&lines, &[id])
         {
             return None;
         }
@@ -603,8 +673,8 @@ impl Version<'_> {
                     .filter_map(|&region| text.find_recorded_region(id, record, region)),
             );
         }
+        let mut races = regions.clone();
         regions.extend(text.list_unchecked_regions());
-        let mut races = Vec::new();
         let concurrent_lines = Vec::from_iter((0..text.starts.len()).filter(|line| {
             let edits = text.edits.iter().filter(|edit| edit.slot == 2 * line + 1);
             self.model
@@ -612,15 +682,14 @@ impl Version<'_> {
                 .len()
                 > 1
         }));
-        for (range, sides) in [
-            self.list_merge_races(file),
-            self.list_lost_lines(file, &concurrent_lines),
-        ]
-        .concat()
+        let merge_races = [self.list_merge_races(file), text.list_unseen_revivals()].concat();
+        let merge_races = (merge_races.into_iter()).map(|(range, sides)| (range, sides, false));
+        for (range, sides, has_kept_twins) in
+            merge_races.chain(self.list_lost_lines(file, &concurrent_lines))
         {
             let lines = text.find_lines(range.start as u64, range.end as u64);
-            if !self.is_resolved(file, &sides) && !text.is_corrected(&lines, &sides) {
-                if !text.is_settled(sides, None, &[]) {
+            if !text.is_resolved(&lines, &sides) && !text.is_corrected(&lines, &sides) {
+                if has_kept_twins || text.list_checks(sides, None).is_empty() {
                     regions.push((lines.clone(), sides.to_vec()));
                 }
                 races.push((lines, sides.to_vec()));

@@ -77,7 +77,7 @@ fn is_merged_by_git(
         let undone =
             (0..index).rfind(|other| writes[*other].old == write.new && is_ancestor(other));
         let is_merged = match undone {
-            Some(undone) => results[undone][0],
+            Some(undone) => results[undone][0] && (was_merged || !write.defines_start),
             None if has_change(&write.old) == has_change(&write.new) => was_merged,
             None => has_change(&write.new) && !write.defines_start,
         };

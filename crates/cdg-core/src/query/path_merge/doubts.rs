@@ -12,12 +12,13 @@ use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId, Graph};
 use rustc_hash::FxHashSet;
 
+use super::bases::GitWrite;
 use crate::query::copies::RootIndex;
 use crate::query::join_ranges;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::has_common_descendant;
-use crate::query::text_conflicts::LineEvidence;
 use crate::query::text_conflicts::three_way::split_lines;
+use crate::query::text_conflicts::{LineEvidence, count_lines};
 use crate::{Conflict, ConflictKind, Document, Result, Source, Unit};
 
 #[derive(Default)]
@@ -36,6 +37,31 @@ pub(in crate::query) struct Doubts {
 }
 
 impl Doubts {
+    /// The sides do not disagree about a line of the common ancestors that the source has left alone, if one of git's
+    /// `target_writes` has deleted it.
+    pub(super) fn remove_discarded_lines(&mut self, texts: [&str; 3], target_writes: &[GitWrite]) {
+        if self.lines.doubtful.is_empty() {
+            return;
+        }
+        let [common, target, source] = texts.map(|text| count_lines(split_lines(text)));
+        for write in target_writes.iter().filter(|write| !write.defines_start) {
+            let [Some(old), Some(new)] =
+                [&write.old, &write.new].map(|file| file.as_ref()?.content.as_text())
+            else {
+                continue;
+            };
+            let remaining_lines = FxHashSet::from_iter(split_lines(new));
+            for line in split_lines(old) {
+                if !remaining_lines.contains(line)
+                    && [&common, &target, &source].map(|counts| counts.get(line).copied())
+                        == [Some(1), None, Some(1)]
+                {
+                    self.lines.doubtful.remove(line);
+                }
+            }
+        }
+    }
+
     /// The base has lost the lines that git has deleted in the source. If a user has deleted one of them too, in
     /// a file without their origins, nothing shows that the other side's version of it is no insertion.
     pub(super) fn add_base_doubts(&mut self, [common_text, base_text]: [&str; 2]) {
@@ -249,8 +275,14 @@ impl<S: Source> Document<S> {
                     .extend(parts.map(|(line, _)| lines.get_line(line).into()));
             }
             if target != source && other.has_removals() {
+                let removals = index
+                    .spans
+                    .iter()
+                    .flat_map(|span| other.list_removals(span));
+                let removed_lines = list_matching_lines(&lines, removals, true);
                 let unseen_lines = (0..lines.get_count()).filter(|line| {
                     !is_deleted(lines.get_line(*line))
+                        && removed_lines.binary_search(line).is_err()
                         && doubts.lines.deleted[side].binary_search(line).is_err()
                 });
                 doubts.lines.undeleted[side] = get_texts(unseen_lines.collect()).collect();

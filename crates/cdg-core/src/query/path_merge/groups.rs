@@ -90,6 +90,22 @@ fn follow_renamed_bases(groups: &mut [FileGroup], git_paths: &FxHashMap<FileId, 
     }
 }
 
+/// Gives each of `successors` the group of its original.
+fn follow_successors(groups: &mut [FileGroup], successors: &[(FileId, FileId)]) {
+    let find_index = |groups: &[FileGroup], file| {
+        groups
+            .binary_search_by_key(&file, |group| group.files[0])
+            .ok()
+    };
+    for &(successor, original) in successors {
+        if let Some((index, original_index)) =
+            find_index(groups, successor).zip(find_index(groups, original))
+        {
+            groups[index].path = groups[original_index].path.clone();
+        }
+    }
+}
+
 /// Gives the files that merges in `clock` have replaced by each other one path, which is the base's if it has one.
 fn follow_replacements(groups: &mut [FileGroup], index: &Index, clock: Clock) {
     let indexes = FxHashMap::from_iter(
@@ -155,6 +171,8 @@ impl<S: Source> Document<S> {
             .iter()
             .flat_map(|&file| self.index.list_related_files(file, clock));
         files = related_files.collect();
+        let successors = self.list_successors(&files, versions)?;
+        files.extend(successors.iter().map(|(successor, _)| successor));
         let initial_groups = self.create_single_groups(&files, versions, git_paths)?;
         let paths = FxHashSet::from_iter(initial_groups.iter().map(|group| &group.path));
         files.extend(
@@ -180,6 +198,7 @@ impl<S: Source> Document<S> {
                 [version, versions[2]],
             )?;
         }
+        follow_successors(&mut single_groups, &successors);
         separate_renamed_files(&mut single_groups);
         follow_replacements(&mut single_groups, &self.index, clock);
         join_hidden_files(&mut single_groups, &self.index, clock);
@@ -212,6 +231,75 @@ impl<S: Source> Document<S> {
             });
         }
         Ok(groups)
+    }
+
+    /// Lists the files by which users of one side have replaced one of `files` that the other side has changed too,
+    /// each with that original. A successor was created at the path of a removed file, in any number of steps.
+    /// It is omitted if its side shows a file at the original's path, which takes precedence.
+    fn list_successors(
+        &mut self,
+        files: &FxHashSet<FileId>,
+        versions: [&[DeltaId]; 3],
+    ) -> Result<Vec<(FileId, FileId)>> {
+        let clocks = [self.get_clock(versions[0])?, self.get_clock(versions[1])?];
+        let (base, index) = (self.get_clock(versions[2])?, &self.index);
+        let changed_files = index.diff_files(clocks[0], clocks[1]);
+        let originals = changed_files[0]
+            .intersection(&changed_files[1])
+            .map(|&file| &index.files[file]);
+        let originals = originals.filter(|record| {
+            files.contains(&record.id)
+                && !record.removals.is_empty()
+                && index.is_file_shown(record.id, base)
+        });
+        let mut originals = Vec::from_iter(originals.map(|record| record.id));
+        originals.sort_unstable();
+        if originals.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.check_out(versions[2])?;
+        let base_states = Vec::from_iter(
+            originals
+                .iter()
+                .filter_map(|&file| self.tree.find_claim(file).cloned()),
+        );
+        let mut successors = Vec::new();
+        for side in 0..2 {
+            let (clock, index) = (self.check_out(versions[side])?, &self.index);
+            let mut creations = FxHashMap::<_, Vec<_>>::default();
+            for record in changed_files[side].iter().map(|&file| &index.files[file]) {
+                if let FileId::Created(id) = record.id
+                    && !index.graph.includes(clocks[1 - side], id)
+                    && !index.is_git_write(id)
+                    && let Some(path) = record.path.list_values().next()
+                {
+                    creations.entry(path).or_default().push(id);
+                }
+            }
+            let find_next = |&file: &FileId| {
+                let removals = index
+                    .list_user_removals(index.files.find_record(file)?, [clock, clocks[1 - side]]);
+                let path = self.tree.compute_state(file, index)?.entry.path;
+                let later = (creations.get(&path)?.iter().copied()).filter(|&id| {
+                    removals
+                        .iter()
+                        .any(|&(removal, _)| index.graph.is_ancestor(removal, id))
+                });
+                later
+                    .min_by_key(|&id| index.get_order_key(id))
+                    .map(FileId::Created)
+            };
+            for FileState { entry, .. } in &base_states {
+                if self.tree.paths.list_claimants(&entry.path).is_empty()
+                    && let Some(last) =
+                        std::iter::successors(find_next(&entry.file), find_next).last()
+                    && self.tree.find_claim(last).is_some()
+                {
+                    successors.push((last, entry.file));
+                }
+            }
+        }
+        Ok(successors)
     }
 
     /// Gives a file that git created in `side` the group of a file that this side renamed to its path and

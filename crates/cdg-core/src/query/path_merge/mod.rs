@@ -146,7 +146,10 @@ impl<S: Source> Document<S> {
         });
         let mut rewritten_files = FxHashSet::from_iter(rewritten_records.map(|record| record.id));
         rewritten_files.extend(merge_edited_files);
-        rewritten_files.extend(squashed_files.into_iter().flatten());
+        // The base of these files is not their state in the common ancestors.
+        let mut rebased_files = FxHashSet::from_iter(squashed_files.into_iter().flatten());
+        let changed_files = [&target_files, &source_files]
+            .map(|numbers| FxHashSet::from_iter(numbers.iter().map(|&file| index.files[file].id)));
         let has_dropped_commit =
             (git_bases.keys()).any(|&id| index.graph.includes(sides.target, id));
         let numbers =
@@ -156,6 +159,7 @@ impl<S: Source> Document<S> {
             has_new_git_change
                 || !record.removals.is_empty()
                 || rewritten_files.contains(&record.id)
+                || rebased_files.contains(&record.id)
         });
         let files = FxHashSet::from_iter(records.map(|record| record.id));
         if files.is_empty() {
@@ -171,7 +175,7 @@ impl<S: Source> Document<S> {
             if self.contains_version(&[start.delta], &base)? {
                 // Git has brought these changes to the target, with other IDs.
                 let diffs = self.list_changed_files(&base, &[start.delta])?.into_iter();
-                rewritten_files.extend(diffs.filter_map(|diff| Some(diff.new.or(diff.old)?.file)));
+                rebased_files.extend(diffs.filter_map(|diff| Some(diff.new.or(diff.old)?.file)));
                 base = start.delta.into();
             }
         }
@@ -183,6 +187,9 @@ impl<S: Source> Document<S> {
         let mut groups = Vec::from_iter(groups.into_iter().zip(writes));
         mark_restored_files(&self.index, sides, &mut groups);
         let restorations = list_restorations(&groups);
+        let restored_files = FxHashSet::from_iter(
+            (restorations.iter()).flat_map(|(&renamed, &(restored, _))| [renamed, restored]),
+        );
         let mut unneeded_files = FxHashSet::default();
         let (clock, index) = (self.get_clock(&[target, source].concat())?, &self.index);
         // A user of one side has removed a file that stood for the one which only the other side shows.
@@ -195,12 +202,23 @@ impl<S: Source> Document<S> {
             index.list_related_files(file, clock).len() > 1
                 && index.has_related_removal(file, [clock, side_clock])
         };
+        // Otherwise the union is the one side that has changed the group. Only git's writes can then need a merge.
+        let has_concurrent_changes = |index: &Index, group: &FileGroup| {
+            let files =
+                (group.files.iter()).flat_map(|&file| index.list_related_files(file, clock));
+            let files = Vec::from_iter(files);
+            (changed_files.iter()).all(|changed| files.iter().any(|file| changed.contains(file)))
+        };
         groups.retain(|(group, (target_writes, source_writes))| {
+            let has_file =
+                |files: &FxHashSet<_>| group.files.iter().any(|file| files.contains(file));
             !(target_writes.is_empty() && source_writes.is_empty())
-                || group.is_replaced
-                || group.is_copy
-                || has_replaced_removal(group)
-                || (group.files.iter()).any(|file| rewritten_files.contains(file))
+                || has_file(&rebased_files)
+                || ((group.is_copy
+                    || group.is_replaced
+                    || has_replaced_removal(group)
+                    || has_file(&rewritten_files))
+                    && has_concurrent_changes(index, group))
                 || (restorations.contains_key(&group.files[0])
                     && unneeded_files.insert(group.files[0]))
         });
@@ -246,6 +264,14 @@ impl<S: Source> Document<S> {
                     &mut *finder.document,
                     [0, 1].map(|side| group.get_file(side)),
                 );
+                if base == common_file
+                    && !has_concurrent_changes(&document.index, &group)
+                    && !(writes.0.iter().chain(&writes.1)).any(|write| write.defines_start)
+                    && !(group.files.iter())
+                        .any(|file| rebased_files.contains(file) || restored_files.contains(file))
+                {
+                    return Ok(None);
+                }
                 let mut doubts =
                     document.find_doubts(&group.files, files, &common_version, [target, source])?;
                 if let [Some(common_text), Some(base_text)] =
@@ -253,6 +279,13 @@ impl<S: Source> Document<S> {
                     && writes.1.iter().any(|write| write.defines_start)
                 {
                     doubts.add_base_doubts([common_text, base_text]);
+                }
+                if files[0] == files[1]
+                    && let [Some(common), Some(target), Some(source)] =
+                        [&common_file, &sides.0, &sides.1]
+                            .map(|file| file.as_ref()?.content.as_text())
+                {
+                    doubts.remove_discarded_lines([common, target, source], &writes.0);
                 }
                 // Without a base, nothing can leave out what git has changed to start the source's branch.
                 doubts.is_file_doubtful |= base.is_none()
@@ -269,16 +302,18 @@ impl<S: Source> Document<S> {
                                 && file_version::contains_changes([old, new, &sides.1])
                         },
                     );
-                Ok(PathMerge {
+                Ok(Some(PathMerge {
                     has_git_writes: !(writes.0.is_empty() && writes.1.is_empty()),
                     doubts,
                     group,
                     base,
                     sides: sides.into(),
                     restoring_side: None,
-                })
+                }))
             });
-        let mut merges = merges.collect::<Result<Vec<_>>>()?;
+        let mut merges = merges
+            .filter_map(Result::transpose)
+            .collect::<Result<Vec<_>>>()?;
         for file in redirect_edits(&mut merges, &restorations) {
             unneeded_files.remove(&file);
         }

@@ -321,7 +321,8 @@ impl<S: Source> WritePlanner<'_, S> {
             || merge.doubts.is_existence_doubtful
             || self.is_recreated(merge, file)
             || self.has_unseen_conflict(file, side)
-            || self.is_kept_deliberately(file, side);
+            // Without a base, the removal is in the common ancestors, and the user has already overruled it.
+            || (merge.base.is_some() && self.is_kept_deliberately(file, side));
         if merge.base == merge.sides[side] && !is_undecided {
             self.remove_file(file, None, false);
             return Ok(None);

@@ -216,7 +216,7 @@ impl Effect {
 
 /// Spans by actor, so that comparing many pairs of versions does not visit all spans for each pair.
 pub(super) struct SpanIndex<'a> {
-    spans: &'a [EditSpan],
+    pub spans: &'a [EditSpan],
     /// It is `None` if few pairs are compared.
     indexes_by_actor: Option<FxHashMap<ActorId, Vec<usize>>>,
 }

@@ -103,12 +103,13 @@ fn take_content<'a>(content: &mut &'a str, spans: &[&EditSpan]) -> &'a str {
 
 /// Returns the deletions of the two `copies` if all of one are concurrent with all of the other, and one of each
 /// has seen the other copy or its original. Git's deletion is no decision, so it counts only against merges that have relied on its copy.
+/// Also returns whether the copies are twins, of which each writer has kept the other.
 fn find_crossing(
     index: &Index,
     (edits, lines): (&EditMap, &Lines<'_>),
     copies: [DeletedLine<'_>; 2],
     is_merge_edit: &dyn Fn(DeltaId) -> bool,
-) -> Option<[DeltaId; 2]> {
+) -> Option<([DeltaId; 2], bool)> {
     let graph = &index.graph;
     let insertions = copies.map(|copy| copy.span.get_deleted_insertion(copy.index));
     let [first_start, second_start] = copies.map(|copy| lines.get_start(copy.span.slot / 2));
@@ -133,7 +134,10 @@ fn find_crossing(
         };
         deletions[side].iter().copied().filter(is_crossed).min()
     });
-    Some([first?, second?]).filter(|_| {
+    let pair = [first?, second?];
+    let has_kept_twin =
+        |side: usize| insertions[1 - side].is_none_or(|other| graph.is_ancestor(other, pair[side]));
+    Some((pair, are_twins() && has_kept_twin(0) && has_kept_twin(1))).filter(|_| {
         (deletions[0].iter())
             .all(|&left| (deletions[1].iter()).all(|&right| are_concurrent(graph, [left, right])))
     })
@@ -178,11 +182,16 @@ pub(super) fn list_lost_lines(
             let start = line.saturating_sub(MAX_LINE_DISTANCE);
             let earlier = copies[..count].iter().rev().take(MAX_COMPARED_COPY_COUNT);
             let mut earlier = earlier.take_while(|first| first.span.slot / 2 >= start);
-            if let Some(pair) = earlier.find_map(|&first| {
+            if let Some((sides, has_kept_twins)) = earlier.find_map(|&first| {
                 find_crossing(index, (edits, lines), [first, second], is_merge_edit)
             }) && (start..=line).all(|other| lines.get_line(other).trim_end() != text)
             {
-                races.push((lines.get_range(&(line..line + second.span.slot % 2)), pair));
+                races.push(Race {
+                    range: lines.get_range(&(line..line + second.span.slot % 2)),
+                    sides,
+                    // A check gives git's result for a line that a user has repeated, or that one side lacks.
+                    is_checkable: !has_kept_twins,
+                });
             }
         }
     }

@@ -27,7 +27,7 @@ mod windows;
 pub use details::{ConflictDetail, ConflictSide};
 pub(super) use excerpts::compute_visible_range;
 pub(super) use later_edits::{list_edits, list_revivals};
-pub(super) use line_counts::{LineBounds, LineEvidence};
+pub(super) use line_counts::{LineBounds, LineEvidence, count_lines};
 pub use markers::MarkedText;
 pub(crate) use merge_check::FileCheck;
 pub(crate) use merge_edits::MergeEdit;

@@ -97,8 +97,24 @@ struct Region {
     records: Vec<DeltaId>,
 }
 
-/// Two concurrent edits of different copies of one text, and the range of their conflict.
-pub(super) type Race = (Range<u32>, [DeltaId; 2]);
+/// Two concurrent writes to different copies of one text.
+#[derive(Clone)]
+pub(super) struct Race {
+    pub range: Range<u32>,
+    pub sides: [DeltaId; 2],
+    /// Whether a check that has merged `sides` ends the conflict. Otherwise only a user does.
+    pub is_checkable: bool,
+}
+
+impl From<(Range<u32>, [DeltaId; 2])> for Race {
+    fn from((range, sides): (Range<u32>, [DeltaId; 2])) -> Self {
+        Self {
+            range,
+            sides,
+            is_checkable: true,
+        }
+    }
+}
 
 impl Region {
     fn new(lines: Range<usize>, sides: Vec<DeltaId>) -> Self {
@@ -151,6 +167,32 @@ pub(super) struct OverlapFinder<'a> {
     pub keystrokes: &'a Keystrokes,
     /// The deltas that `keystrokes` lacks. Unless there are none, the result is invalid.
     pub missing_keystrokes: &'a mut Vec<DeltaId>,
+}
+
+/// Lists the records of those of `merges` in which each side has another delta of `pair`. `merges_by_actor` is as in
+/// [`OverlapFinder`].
+pub(super) fn list_joining_checks<'a>(
+    graph: &'a Graph,
+    merges: &'a [CheckedMerge],
+    merges_by_actor: &'a FxHashMap<ActorId, Vec<usize>>,
+    [first, second]: [DeltaId; 2],
+) -> impl Iterator<Item = DeltaId> + 'a {
+    [[first, second], [second, first]].into_iter().flat_map(
+        move |pair @ [source_edit, target_edit]| {
+            let indexes = merges_by_actor
+                .get(&source_edit.actor)
+                .into_iter()
+                .flatten();
+            let checks = indexes.map(|&index| &merges[index]).filter(
+                move |CheckedMerge { sides, .. }| {
+                    graph.includes(sides.source, source_edit)
+                        && graph.includes(sides.target, target_edit)
+                        && sides.joins_deltas(graph, &pair)
+                },
+            );
+            checks.map(|merge| merge.id)
+        },
+    )
 }
 
 /// As [`reduce_edits`], but keeps the two latest `ids` if one descends from all others. A source that
@@ -248,22 +290,31 @@ impl OverlapFinder<'_> {
         let (mut recorded_regions, recorded_line) = self.find_recorded_regions(recorded_regions);
         let (mut regions, unchecked_line) = self.find_unchecked_regions(recorded_line);
         let mut undecided_line = recorded_line.min(unchecked_line);
+        let mut open_parts = Vec::from_iter(
+            recorded_regions
+                .iter()
+                .map(|region| (region.lines.clone(), region.sides.clone())),
+        );
         regions.append(&mut recorded_regions);
-        let mut open_races = Vec::new();
-        for (range, sides) in races {
+        for Race {
+            range,
+            sides,
+            is_checkable,
+        } in races
+        {
             let lines = self.lines.find_lines(range);
             if !self.is_complete && lines.end + 1 >= self.lines.get_count() {
                 undecided_line = undecided_line.min(lines.start);
-            } else if !has_common_descendant(self.graph, sides, self.resolutions)
+            } else if !self.is_resolved(sides, self.edits.list_edits(&lines))
                 && !self.is_corrected(sides, &lines)
             {
-                if !self.is_settled(*sides, None, &[]) {
+                if !is_checkable || !self.is_checked(*sides, None, |_| true) {
                     regions.push(Region::new(lines.clone(), sides.to_vec()));
                 }
-                open_races.push((lines, sides));
+                open_parts.push((lines, sides.to_vec()));
             }
         }
-        // The latest sides of joined regions may lack the text of a race there, so its own sides stay.
+        // The latest sides of joined regions may lack the text of a race or of a record there, so its own sides stay.
         let mut starts = Vec::from_iter(regions.iter().map(|region| region.lines.start));
         starts.sort_unstable();
         let is_joined = |lines: &Range<usize>| {
@@ -271,12 +322,12 @@ impl OverlapFinder<'_> {
             starts.get(first + 1).is_some_and(|&next| next <= lines.end)
         };
         let mut regions = join_regions(self.graph, regions);
-        for (lines, sides) in open_races {
+        for (lines, sides) in open_parts {
             let first = regions.partition_point(|region| region.lines.end < lines.start);
             let touching = regions[first..].iter_mut();
             for region in touching.take_while(|region| region.lines.start <= lines.end) {
                 if is_joined(&region.lines) {
-                    region.sides.extend(sides);
+                    region.sides.extend(&sides);
                 }
             }
         }
@@ -381,6 +432,7 @@ impl OverlapFinder<'_> {
                 && self.edits.was_adjacent(self.graph, span, lines)
                 && !self.deletes_later_neighbor(sides, lines, span)
                 && !self.has_unseen_deletion(sides, lines, span.get_latest_id())
+                && !self.has_unseen_edit(sides, self.edits.list_edits(lines), span.get_latest_id())
         })
     }
 
@@ -418,6 +470,35 @@ impl OverlapFinder<'_> {
             id <= span.get_latest_id()
                 && !has_common_descendant(self.graph, sides, &[id])
                 && !(self.is_merge_edit)(id)
+        })
+    }
+
+    /// Returns whether `spans` have an edit that the writer of `decision` has not seen, so that this writer has
+    /// decided on another text. An edit does not count if a check has compared it with `decision`, or with each of `sides`
+    /// that it lacks.
+    fn has_unseen_edit(&self, sides: &[DeltaId], spans: &[EditSpan], decision: DeltaId) -> bool {
+        let clock = (self.graph.get_delta_clock(decision)).expect("the decision was ingested");
+        spans.iter().any(|span| {
+            let actor = span.first_id.actor;
+            let unseen = DeltaId::new(actor, self.graph.get_included_count(clock, actor));
+            let sequences =
+                unseen.max(span.get_earliest_id()).sequence..=span.get_latest_id().sequence;
+            (sequences.map(|sequence| DeltaId::new(actor, sequence)))
+                .take_while(|&id| !has_common_descendant(self.graph, sides, &[id]))
+                .any(|id| {
+                    let is_checked = |other| self.is_checked([id, other], None, |_| true);
+                    !is_checked(decision)
+                        && !(sides.iter())
+                            .all(|&side| self.graph.is_ancestor(side, id) || is_checked(side))
+                })
+        })
+    }
+
+    /// Returns whether a resolution has seen `sides`, and the other edits of `spans`.
+    fn is_resolved(&self, sides: &[DeltaId], spans: &[EditSpan]) -> bool {
+        self.resolutions.iter().any(|&id| {
+            has_common_descendant(self.graph, sides, &[id])
+                && !self.has_unseen_edit(sides, spans, id)
         })
     }
 
@@ -486,7 +567,7 @@ impl OverlapFinder<'_> {
     /// Returns whether two of `tips`, the causally maximal edits of `spans`, conflict.
     fn has_conflicting_pair(&mut self, spans: &[EditSpan], line: usize, tips: &[DeltaId]) -> bool {
         let graph = self.graph;
-        if tips.len() < 2 || has_common_descendant(graph, tips, self.resolutions) {
+        if tips.len() < 2 || self.is_resolved(tips, spans) {
             return false;
         }
         // Of tips that made equal deletions, only the first is compared with the others.
@@ -576,8 +657,8 @@ impl OverlapFinder<'_> {
     /// It does not count if it has shown one of `deleted_texts` that neither edit had: it has not seen their current result.
     fn is_settled(
         &self,
-        pair @ [first, second]: [DeltaId; 2],
-        line: Option<usize>,
+        pair: [DeltaId; 2],
+        (line, spans): (usize, &[EditSpan]),
         deleted_texts: &[DeletedText],
     ) -> bool {
         let graph = self.graph;
@@ -588,10 +669,11 @@ impl OverlapFinder<'_> {
                     && !(text.deletions.iter()).any(|&id| graph.is_ancestor(id, decision))
             })
         };
-        (self.resolutions.iter())
-            .any(|&id| has_common_descendant(graph, &pair, &[id]) && is_current(id))
-            || self.is_checked(pair, line, is_current)
-            || self.is_checked([second, first], line, is_current)
+        (self.resolutions.iter()).any(|&id| {
+            has_common_descendant(graph, &pair, &[id])
+                && is_current(id)
+                && !self.has_unseen_edit(&pair, spans, id)
+        }) || self.is_checked(pair, Some(line), is_current)
     }
 
     /// Compares what the concurrent edits `tip` and `other`, with their ancestors, did to `spans`.
@@ -602,7 +684,7 @@ impl OverlapFinder<'_> {
         [tip, other]: [DeltaId; 2],
         deleted_texts: &[DeletedText],
     ) -> Comparison {
-        if self.is_settled([tip, other], Some(line), deleted_texts) {
+        if self.is_settled([tip, other], (line, spans.spans), deleted_texts) {
             return Comparison::Compatible;
         }
         let graph = self.graph;
@@ -633,20 +715,15 @@ impl OverlapFinder<'_> {
         effect.ids.is_empty() || (effect.is_part_of(other) && (self.is_merge_edit)(tip))
     }
 
-    /// Returns whether a three-way check that `is_current` merged a source with `source_edit` into a target with `target_edit`.
+    /// Returns whether a three-way check that `is_current` has merged the two deltas of `pair`.
     fn is_checked(
         &self,
-        pair @ [source_edit, target_edit]: [DeltaId; 2],
+        pair: [DeltaId; 2],
         line: Option<usize>,
         is_current: impl Fn(DeltaId) -> bool,
     ) -> bool {
-        let (graph, indexes) = (self.graph, self.merges_by_actor.get(&source_edit.actor));
-        indexes.into_iter().flatten().any(|&index| {
-            let CheckedMerge { id, sides, .. } = self.merges[index];
-            graph.includes(sides.source, source_edit)
-                && graph.includes(sides.target, target_edit)
-                && sides.joins_deltas(graph, &pair)
-                && is_current(id)
+        list_joining_checks(self.graph, self.merges, self.merges_by_actor, pair).any(|id| {
+            is_current(id)
                 && !(self.unseen_regions.iter()).any(|(lines, record)| {
                     *record == id
                         && line.is_some_and(|line| (lines.start..=lines.end).contains(&line))
@@ -757,6 +834,7 @@ impl OverlapFinder<'_> {
         latest.is_some_and(|id| {
             self.has_correction(&[record], std::iter::once(id))
                 && !self.has_unseen_deletion(&[record], lines, id)
+                && !self.has_unseen_edit(&[record], self.edits.list_edits(lines), id)
         })
     }
 
@@ -816,7 +894,11 @@ impl OverlapFinder<'_> {
             let record = std::slice::from_ref(&merge.id);
             let needs_record = has_added_text || !merge.sides.joins_deltas(graph, &sides);
             let seen_deltas = if needs_record { record } else { &sides };
-            if sides.is_empty() || has_common_descendant(graph, seen_deltas, self.resolutions) {
+            let spans = self.edits.list_edits(&lines);
+            if sides.is_empty()
+                || self.is_resolved(seen_deltas, spans)
+                || self.is_resolved(record, spans)
+            {
                 continue;
             }
             if !self.is_corrected(seen_deltas, &lines) {

@@ -9,10 +9,12 @@ use rustc_hash::FxHashMap;
 use super::edit_map::EditMap;
 use super::lost_lines::list_lost_lines;
 use super::lost_text::{list_lost_copies, list_lost_revivals};
-use super::overlap_finder::{CheckedMerge, Keystrokes, Overlap, OverlapFinder, Race};
+use super::overlap_finder::{
+    CheckedMerge, Keystrokes, Overlap, OverlapFinder, Race, list_joining_checks,
+};
 use super::side_texts::read_ancestor_texts;
 use crate::cache::ChunkPart;
-use crate::index::{FileRecord, is_check_record};
+use crate::index::{FileRecord, Index, is_check_record};
 use crate::query::anchors::AnchoredRange;
 use crate::query::copies::{RootIndex, list_crossed_deletions};
 use crate::query::lines::Lines;
@@ -42,6 +44,8 @@ struct ConflictRecords {
     merges_by_actor: FxHashMap<ActorId, Vec<usize>>,
     /// The edits of the files that merges have replaced by this one.
     replaced_files: RootIndex,
+    /// The overlaps that the writers of [`Self::list_outdated_resolutions`] saw, each anchored at its resolution.
+    resolved_regions: Vec<AnchoredRange>,
 }
 
 impl ConflictRecords {
@@ -86,8 +90,102 @@ impl ConflictRecords {
             merges,
             merges_by_actor,
             replaced_files: RootIndex::default(),
+            resolved_regions: Vec::new(),
         })
     }
+
+    /// Lists the last edit in `clock` of each run of `file` that may have an edit which is concurrent with
+    /// `resolution`, and which no check has compared with it.
+    fn list_unseen_edits<'a>(
+        &'a self,
+        index: &'a Index,
+        (file, clock): (&'a FileRecord, Clock),
+        resolution: DeltaId,
+    ) -> impl Iterator<Item = DeltaId> {
+        let (graph, runs) = (&index.graph, file.splice_runs.iter().rev());
+        let seen = (graph.get_delta_clock(resolution)).expect("the resolution was ingested");
+        let list_checks = move |id| {
+            list_joining_checks(graph, &self.merges, &self.merges_by_actor, [id, resolution])
+        };
+        runs.filter_map(move |&run| {
+            let run = &index.runs[run];
+            let last = index.get_last_included_id(run, clock)?;
+            let first = DeltaId::new(last.actor, graph.get_included_count(seen, last.actor))
+                .max(run.get_id());
+            let is_unseen = first <= last
+                && !graph.is_ancestor(resolution, first)
+                && !list_checks(first).any(|check| list_checks(last).any(|other| other == check));
+            is_unseen.then_some(last)
+        })
+    }
+
+    /// Lists the resolutions that have not seen a revival. That cancels deletions, so the conflict which they were
+    /// part of can no longer be derived at `clock`.
+    fn list_outdated_resolutions(
+        &self,
+        index: &Index,
+        (file, clock): (&FileRecord, Clock),
+    ) -> Vec<DeltaId> {
+        let resolutions = self.resolutions.iter().copied().filter(|&resolution| {
+            file.has_restored_text
+                && (self.list_unseen_edits(index, (file, clock), resolution))
+                    .any(|id| index.revivals.contains_key(&id))
+        });
+        resolutions.collect()
+    }
+}
+
+/// Returns the range of each of `regions` in the text at `clock`, which has `text_length` characters.
+fn map_regions(
+    regions: &[AnchoredRange],
+    weave: &mut Weave,
+    (graph, clock): (&Graph, Clock),
+    text_length: u32,
+) -> Result<Vec<Range<u32>>> {
+    // The second anchor of an empty region is the character after it.
+    let anchors = regions.iter().flat_map(|&region| {
+        let next = (region.length == 0).then_some(AnchoredRange {
+            length: 1,
+            ..region
+        });
+        std::iter::once(region).chain(next)
+    });
+    let mut ranges =
+        AnchoredRange::map_ranges(&Vec::from_iter(anchors), weave, graph, clock)?.into_iter();
+    let mut take_range = || ranges.next().expect("each anchor has a range");
+    // An empty region is about deleted text, which may be on either side of a later insertion there.
+    Ok(Vec::from_iter(regions.iter().map(|region| {
+        let range = take_range();
+        match (region.length == 0).then(&mut take_range) {
+            Some(next) if next.start < range.start => range.start..text_length,
+            Some(next) => range.start..next.start,
+            None => range,
+        }
+    })))
+}
+
+/// Lists the lines with a revival that is concurrent with `resolution`, in or beside the `range` that it has resolved.
+fn list_unseen_revivals(
+    graph: &Graph,
+    (edits, lines): (&EditMap, &Lines<'_>),
+    resolution: DeltaId,
+    range: &Range<u32>,
+) -> impl Iterator<Item = Race> {
+    let region = lines.find_lines(range);
+    let spans = edits
+        .list_slots((2 * region.start).saturating_sub(1)..=2 * region.end + 1)
+        .iter();
+    let revivals = spans.filter(move |span| {
+        span.is_revival() && are_concurrent(graph, [span.first_id, resolution])
+    });
+    revivals.map(move |span| {
+        let line = span.slot / 2;
+        (
+            lines.get_range(&(line..line + 1)),
+            [span.first_id, resolution],
+        )
+            .into()
+    })
 }
 
 /// Returns whether `selected` of `lines`, the text at `clock`, are as in the version of one of `sides`, or `None`
@@ -132,7 +230,7 @@ impl FileReader<'_> {
         let mut pairs =
             Vec::from_iter(crossings.map(|crossing| (crossing.range, crossing.deletions)));
         if !record.has_restored_text {
-            return Ok(pairs);
+            return Ok(pairs.into_iter().map(Race::from).collect());
         }
         let roots = RootIndex::read(index, (file, self.get_weave()), [clock, Clock::default()])?;
         let copies = (roots.spans.iter()).filter_map(|span| Some((span, span.merge_edit?)));
@@ -148,17 +246,18 @@ impl FileReader<'_> {
         pairs.extend(lost_copies.map(|(offset, pair)| (offset..offset, pair)));
         pairs.extend(roots.list_double_copies(&index.graph));
         pairs.extend(matches.filter(|(_, pair)| are_concurrent(&index.graph, *pair)));
-        Ok(pairs)
+        Ok(pairs.into_iter().map(Race::from).collect())
     }
 
     /// Finds at least `limit` overlaps, or all. They are invalid if it adds to `missing_keystrokes`.
     fn find_overlaps(
         &mut self,
-        ConflictRecords {
+        records @ ConflictRecords {
             resolutions,
             merges,
             merges_by_actor,
             replaced_files,
+            resolved_regions,
         }: &ConflictRecords,
         keystrokes: &Keystrokes,
         missing_keystrokes: &mut Vec<DeltaId>,
@@ -169,33 +268,31 @@ impl FileReader<'_> {
         let record = index.files.find_record(self.state.entry.file);
         let merge_races = self.list_merge_races(replaced_files)?;
         let (weave, mut region_merges, mut anchors) = (self.get_weave(), Vec::new(), Vec::new());
+        // Only an edit that is concurrent with a resolution can keep one of the earlier regions open.
+        let is_final = |&resolution: &DeltaId| {
+            record.is_none_or(|record| {
+                (records.list_unseen_edits(index, (record, clock), resolution))
+                    .next()
+                    .is_none()
+            })
+        };
+        let final_resolutions = Vec::from_iter(resolutions.iter().copied().filter(is_final));
         for merge in merges
             .iter()
-            .filter(|merge| !has_common_descendant(graph, &[merge.id], resolutions))
+            .filter(|merge| !has_common_descendant(graph, &[merge.id], &final_resolutions))
         {
             for &(offset, length) in &merge.record.regions {
-                region_merges.push((merge, length == 0));
-                // The second anchor of an empty region is the character after it.
-                let lengths = std::iter::once(length).chain((length == 0).then_some(1));
-                anchors.extend(lengths.map(|length| AnchoredRange {
+                region_merges.push(merge);
+                anchors.push(AnchoredRange {
                     delta: merge.id,
                     offset,
                     length,
-                }));
+                });
             }
         }
-        let mut ranges = AnchoredRange::map_ranges(&anchors, weave, graph, clock)?.into_iter();
-        let mut take_range = || ranges.next().expect("each anchor has a range");
-        // An empty region is about deleted text, which may be on either side of a later insertion there.
-        let recorded_regions =
-            Vec::from_iter(region_merges.into_iter().map(|(merge, is_empty)| {
-                let range = take_range();
-                match is_empty.then(&mut take_range) {
-                    Some(next) if next.start < range.start => (merge, range.start..length),
-                    Some(next) => (merge, range.start..next.start),
-                    None => (merge, range),
-                }
-            }));
+        let ranges = map_regions(&anchors, weave, (graph, clock), length)?;
+        let recorded_regions = Vec::from_iter(region_merges.into_iter().zip(ranges));
+        let resolved_ranges = map_regions(resolved_regions, weave, (graph, clock), length)?;
         let mut end = INITIAL_PREFIX_LENGTH
             .saturating_mul(limit.try_into().unwrap_or(u32::MAX))
             .max(1);
@@ -211,6 +308,14 @@ impl FileReader<'_> {
                 &|id| record.is_some_and(|record| record.is_merge_write(graph, clock, id));
             let mut races = list_lost_lines(index, weave, &edits, lines, is_merge_edit)?;
             races.extend(merge_races.iter().cloned());
+            for (region, range) in resolved_regions.iter().zip(&resolved_ranges) {
+                races.extend(list_unseen_revivals(
+                    graph,
+                    (&edits, lines),
+                    region.delta,
+                    range,
+                ));
+            }
             let mut finder = OverlapFinder {
                 graph,
                 lines,
@@ -280,6 +385,7 @@ impl<S: Source> Document<S> {
                 .find_record(state.entry.file)
                 .expect("the file has splices");
             let mut file_records = ConflictRecords::collect(graph, file, clock)?;
+            let resolutions = file_records.list_outdated_resolutions(&self.index, (file, clock));
             let replacements = self.index.list_replacements(file.id, clock);
             let replaced_files =
                 Vec::from_iter(replacements.iter().map(|(_, replaced)| replaced.id));
@@ -289,6 +395,20 @@ impl<S: Source> Document<S> {
                     replaced_files,
                     [clock, Clock::default()],
                 )?;
+            }
+            for delta in resolutions {
+                let parents = (self.index.graph.get_parent_clock(delta))
+                    .expect("the resolution was ingested");
+                let files = self.find_overlaps(std::slice::from_ref(state), parents, usize::MAX)?;
+                let ranges = files
+                    .into_iter()
+                    .flat_map(|file| file.overlaps)
+                    .map(|overlap| overlap.range);
+                (file_records.resolved_regions).extend(ranges.map(|range| AnchoredRange {
+                    delta,
+                    offset: range.start,
+                    length: range.len() as u32,
+                }));
             }
             records.insert(state.entry.file, file_records);
         }
