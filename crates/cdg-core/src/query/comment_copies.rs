@@ -9,30 +9,13 @@ use cdg_text::Weave;
 use rustc_hash::FxHashMap;
 
 use super::anchors::AnchoredRange;
-use super::lines::Lines;
-use super::text_conflicts::three_way::{diff_lines, split_lines};
+use super::range_mapping::{map_edited_range, map_unchanged_range};
 use crate::index::{FileRecord, Index, RunKind, is_check_record};
 use crate::tree::FileState;
 use crate::{Document, Result, Source};
 
 /// Ends the search among files that concurrent writes have removed in favor of each other.
 const MAX_REMOVED_COPY_COUNT: usize = 64;
-
-/// Returns the range of `new` that corresponds to `range` of `old`, if `new` has its lines.
-fn map_unchanged_range(old: &str, new: &str, range: Range<u32>) -> Option<Range<u32>> {
-    let (old_lines, new_lines) = (Lines::new(old), Lines::new(new));
-    if range.end > old_lines.get_start(old_lines.get_count()) {
-        return None;
-    }
-    let lines = old_lines.find_lines(&range);
-    let hunks = diff_lines(&split_lines(old), &split_lines(new));
-    let line = match hunks.iter().rfind(|hunk| hunk.old.start < lines.end) {
-        Some(hunk) => hunk.new.end + lines.start.checked_sub(hunk.old.end)?,
-        None => lines.start,
-    };
-    let start = new_lines.get_start(line) + range.start - old_lines.get_start(lines.start);
-    Some(start..start + range.len() as u32)
-}
 
 /// Returns the range at `clock` from the first to the last character of `range` at `start_clock`.
 fn map_range(
@@ -128,18 +111,24 @@ impl<S: Source> Document<S> {
         former_paths: &FormerPaths,
     ) -> Result<Option<(FileState, Range<u32>)>> {
         let last_path = state.entry.path.clone();
-        let (mut state, mut delta, mut result) = (state.clone(), comment.delta, None);
+        let (mut state, mut delta) = (state.clone(), comment.delta);
+        let mut result: Option<(FileState, Range<u32>)> = None;
         let mut start_clock = comment.get_parent_clock(&self.index.graph);
         let mut range = comment.offset..comment.offset.saturating_add(comment.length);
         if comment.length == 0 {
             // An empty range follows the character before it, or else the first one.
             range = comment.offset.saturating_sub(1)..comment.offset.max(1);
         }
-        // Another merge may have deleted the copy too.
+        // Another merge may have deleted the copy too, or a part of it.
         let mut visited_merges = Vec::new();
         while !range.is_empty()
-            && let Some(replacement) =
-                self.find_replacement(clock, &state, delta, (start_clock, &range), former_paths)?
+            && let Some(replacement) = self.find_replacement(
+                clock,
+                &state,
+                (delta, &visited_merges),
+                (start_clock, &range),
+                former_paths,
+            )?
             && !visited_merges.contains(&replacement.delta)
         {
             visited_merges.push(replacement.delta);
@@ -157,8 +146,17 @@ impl<S: Source> Document<S> {
             })?;
             let ranges = self.map_weave(&replacement.copy, &[clock], |index, weave, _| {
                 let merged_text = weave.read_text(&index.graph, merged_clock)?;
-                let Some(range) = (old_texts.iter()).find_map(|(text, range)| {
-                    map_unchanged_range(text, &merged_text, range.clone())
+                let find_range = |map: fn(&str, &str, Range<u32>) -> _| {
+                    (old_texts.iter())
+                        .find_map(|(text, range)| map(text, &merged_text, range.clone()))
+                };
+                // The copy that stays may have an edit by the other side. In a merge that lacks the comment, a similar
+                // line may be an earlier text instead.
+                let Some(range) = find_range(map_unchanged_range).or_else(|| {
+                    index
+                        .graph
+                        .includes(merged_clock, delta)
+                        .then(|| find_range(map_edited_range))?
                 }) else {
                     return Ok(None);
                 };
@@ -166,16 +164,21 @@ impl<S: Source> Document<S> {
                 Ok(current.map(|current| (range, current)))
             })?;
             let Some((merged_range, current)) = ranges else {
-                break;
+                continue;
             };
             (state, delta, start_clock) = (replacement.copy, replacement.delta, merged_clock);
             range = merged_range;
-            if self.tree.find_claim(state.entry.file).is_some() {
-                if !current.is_empty() {
-                    return Ok(Some((state, current)));
-                } else if state.entry.path == last_path {
-                    result = Some((state.clone(), current));
+            let is_better = match &result {
+                Some((other, range))
+                    if !range.is_empty() && other.entry.file == state.entry.file =>
+                {
+                    current.start <= range.start && range.end <= current.end
                 }
+                Some((_, range)) if !range.is_empty() => !current.is_empty(),
+                _ => !current.is_empty() || state.entry.path == last_path,
+            };
+            if is_better && self.tree.find_claim(state.entry.file).is_some() {
+                result = Some((state.clone(), current));
             }
         }
         Ok(result)
@@ -207,8 +210,8 @@ impl<S: Source> Document<S> {
         paths
     }
 
-    /// Returns the removal of `state` that left its path to another file, which already had it or
-    /// was created concurrently at one of its paths, and the last state of that file.
+    /// Returns the removal by which a merge has replaced `state`, and the last state of the file that stayed. Without
+    /// a record, that is a file which already had its path, or was created concurrently at one of its paths.
     fn find_duplicate_removal(
         &self,
         clock: Clock,
@@ -218,6 +221,15 @@ impl<S: Source> Document<S> {
         let (index, graph, path) = (&self.index, &self.index.graph, &state.entry.path);
         let record = (index.files.find_record(state.entry.file))
             .filter(|record| self.tree.find_claim(record.id).is_none())?;
+        let removals = record.removals.list_writes(graph, clock);
+        let mut replacements = removals.iter().filter_map(|&&(removal, ())| {
+            let copy = index.find_replacement(removal, clock)?;
+            Some((removal, self.tree.find_last_state(copy, index)?))
+        });
+        if let Some(replacement) = replacements.next() {
+            return Some(replacement);
+        }
+        // Release 0.3 records no replacement, and neither does a directory that removes a copy of its own file.
         let paths = [path]
             .into_iter()
             .chain(record.path.list_past_values(graph, clock));
@@ -274,7 +286,6 @@ impl<S: Source> Document<S> {
                             }
                         }
                 };
-                let removals = record.removals.list_writes(graph, clock);
                 let removal = removals.iter().map(|(id, ())| *id).find(had_path)?;
                 Some((removal, copy))
             })
@@ -311,12 +322,29 @@ impl<S: Source> Document<S> {
         let imported_path = (self.tree.list_imported_files())
             .take_while(|_| !file.path.is_empty() && !file.conflict_records.is_empty())
             .find_map(|(id, entry)| (id == file.id).then(|| entry.path.clone()));
+        let paths = Vec::from_iter(paths.chain(imported_path));
+        if file.conflict_records.is_empty() || paths.iter().all(|path| *path == paths[0]) {
+            return Vec::new();
+        }
+        // The file at a former path may have been renamed too.
+        let others = (files.list_records().iter()).filter(|other| {
+            !other.conflict_records.is_empty()
+                && other.id != file.id
+                && other
+                    .path
+                    .list_past_values(graph, clock)
+                    .any(|path| paths.contains(path))
+        });
         let mut redirections = Vec::new();
-        for path in paths.chain(imported_path) {
-            if let Some(other) = self.tree.paths.find_file(&path)
-                && !self.tree.paths.list_claimants(&path).contains(&file.id)
-                && let Some((copy, other)) =
-                    self.tree.find_state(other).zip(files.find_record(other))
+        for other in others {
+            if let Some(copy) = self.tree.find_state(other.id)
+                && self.tree.find_claim(other.id).is_some_and(|claim| {
+                    !self
+                        .tree
+                        .paths
+                        .list_claimants(&claim.entry.path)
+                        .contains(&file.id)
+                })
                 && copy.entry.blob.is_none()
             {
                 redirections.extend(file.conflict_records.iter().filter_map(|(id, record)| {
@@ -364,12 +392,12 @@ impl<S: Source> Document<S> {
     }
 
     /// Finds the first merge after `previous` that removed `state`, or deleted text of `anchor`, which
-    /// is a range and its version.
+    /// is a range and its version. It skips the deletions of `skipped_merges`.
     fn find_replacement(
         &mut self,
         clock: Clock,
         state: &FileState,
-        previous: DeltaId,
+        (previous, skipped_merges): (DeltaId, &[DeltaId]),
         anchor: (Clock, &Range<u32>),
         former_paths: &FormerPaths,
     ) -> Result<Option<Replacement>> {
@@ -415,8 +443,15 @@ impl<S: Source> Document<S> {
                 (deleters.iter()).flat_map(|&id| record.list_writing_merges(graph, clock, id));
             let git_merges =
                 (deleters.iter()).flat_map(|&id| list_git_merges(index, record, clock, id));
-            let first = (writing_merges.min_by_key(|&id| index.get_order_key(id)))
-                .or_else(|| git_merges.min_by_key(|&id| index.get_order_key(id)));
+            let is_new = |id: &DeltaId| !skipped_merges.contains(id);
+            let first = (writing_merges
+                .filter(is_new)
+                .min_by_key(|&id| index.get_order_key(id)))
+            .or_else(|| {
+                git_merges
+                    .filter(is_new)
+                    .min_by_key(|&id| index.get_order_key(id))
+            });
             let merge = record
                 .conflict_records
                 .iter()

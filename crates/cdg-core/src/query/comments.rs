@@ -332,9 +332,8 @@ impl<S: Source> Document<S> {
                         self.find_comment_copy(clock, state, anchor, &former_paths)?
                     && (location.deleted_text.is_some()
                         || anchor.length == 0
-                        || (copy.entry.file == state.entry.file
-                            && range.start <= location.range.start
-                            && range.end >= location.range.end))
+                        || copy.entry.file != state.entry.file
+                        || (range.start <= location.range.start && range.end >= location.range.end))
                 {
                     location.deleted_text.take_if(|_| !range.is_empty());
                     if anchor.length == 0 {

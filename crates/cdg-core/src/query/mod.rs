@@ -24,6 +24,7 @@ mod merge_writes;
 mod message_edits;
 mod models;
 mod path_merge;
+mod range_mapping;
 mod redaction;
 mod removed_files;
 mod state_hash;

@@ -40,6 +40,8 @@ struct CommentView {
     offset: u64,
     length: u64,
     text: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    deleted_text: Option<String>,
     #[serde(flatten)]
     authorship: Authorship,
 }
@@ -130,6 +132,7 @@ fn print_comments(
                 offset: comment.offset,
                 length: comment.length,
                 text: comment.text,
+                deleted_text: comment.deleted_text,
                 authorship: Authorship::read(
                     worktree.get_store(),
                     comment.comment,
@@ -146,6 +149,7 @@ fn print_comments(
             line,
             column,
             text,
+            deleted_text,
             authorship,
             ..
         } in &views
@@ -154,6 +158,11 @@ fn print_comments(
                 Style::Yellow,
                 format!("{path}:{line}:{column}  {authorship}  {comment}"),
             )?;
+            if let Some(deleted_text) = deleted_text {
+                printer.print_line("    The commented text is deleted or replaced. It was:")?;
+                (deleted_text.lines())
+                    .try_for_each(|line| printer.print_line(format!("    > {line}")))?;
+            }
             text.lines()
                 .try_for_each(|line| printer.print_line(format!("    {line}")))?;
         }
