@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::admin::AdminService;
-use crate::archive::{Archive, run_passes};
+use crate::archive::{Archive, Peers, run_passes};
 use crate::audit::ReadRecorder;
 use crate::authenticator::Authenticator;
 use crate::client::{Backend, ClientContext, serve_clients};
@@ -224,13 +224,15 @@ pub fn run_server(
     }
     displaced_shards.start_uploads(archive.clone())?;
     archive_runtime.spawn(archive.clone().reload_periodically());
-    archive_runtime.spawn(run_passes(
-        archive,
-        inbox.clone(),
-        archive_forwarder,
-        config.node_id,
-        config.shard_count,
-    ));
+    let archive_peers = Peers {
+        inbox: inbox.clone(),
+        forwarder: archive_forwarder,
+        node_id: config.node_id,
+        encode_request: |request| {
+            crate::admin::encode_request(&crate::admin::AdminRequest::ReadObject(request))
+        },
+    };
+    archive_runtime.spawn(run_passes(archive, archive_peers, config.shard_count));
     client_runtime.spawn(threads.evict_periodically());
     client_runtime.spawn(authenticator.clone().confirm_periodically());
     client_runtime.spawn(authenticator.clone().exchange_admin_records_periodically());

@@ -55,6 +55,18 @@ pub fn is_other_restore(timeline: u64, other_timeline: u64) -> bool {
     get_rank(timeline) != get_rank(other_timeline)
 }
 
+const REFUSAL_SEPARATOR: &str = " on timeline ";
+
+/// Adds `timeline` to the `message` of a deleted thread's refusal, which has no other field. Release 0.4 adds none.
+pub fn append_timeline(message: &str, timeline: u64) -> String {
+    format!("{message}{REFUSAL_SEPARATOR}{timeline}")
+}
+
+/// Reverses [`append_timeline`].
+pub fn find_timeline(message: &str) -> Option<u64> {
+    message.rsplit_once(REFUSAL_SEPARATOR)?.1.parse().ok()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

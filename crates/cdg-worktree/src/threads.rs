@@ -24,6 +24,7 @@ use cdg_client::{Document, Replica, Store};
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
 use cdg_delta::{BlobId, Operation};
 use cdg_graph::DeltaId;
+use cdg_wire::timeline::{find_timeline, is_superseded};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, IoContext, Result};
@@ -202,9 +203,6 @@ impl LocalThread {
     }
 
     pub(crate) fn note_sync(&self, result: Result<&SyncReport, &SyncError>) -> Result<()> {
-        if let Ok(_) | Err(SyncError::NotFound(_)) = result {
-            self.set_marker(DELETED_FILE_NAME, result.is_err())?;
-        }
         let old_status = HostStatus::load(&self.repository_directory)?;
         let status = match result {
             Ok(report) => HostStatus {
@@ -215,10 +213,25 @@ impl LocalThread {
                 refusal: Some(error.to_string()),
                 ..old_status
             },
+            // A refusal can show a restore, but never confirms the thread's own timeline.
+            Err(SyncError::NotFound(cause)) => {
+                let own_timeline = self.read_timeline()?;
+                let timeline = find_timeline(&cause.to_string()).filter(|&timeline| {
+                    timeline != own_timeline && !is_superseded(timeline, old_status.timeline)
+                });
+                HostStatus {
+                    timeline: timeline.unwrap_or(old_status.timeline),
+                    refusal: old_status.refusal.clone(),
+                }
+            }
             Err(_) => return Ok(()),
         };
         if status != old_status {
             write_json_file(&self.repository_directory.join(HOST_FILE_NAME), &status)?;
+        }
+        // The marker allows pruning, so it follows the timeline.
+        if let Ok(_) | Err(SyncError::NotFound(_)) = result {
+            self.set_marker(DELETED_FILE_NAME, result.is_err())?;
         }
         if result.is_ok() && self.read_timeline()? != status.timeline {
             write_json_file(

@@ -5,7 +5,7 @@ first prompt of each has the secret. In the control only one thread has it.
 """
 
 # /// cases
-# default = { duration_s = 150 }
+# default = { duration_s = 250 }
 # ///
 
 import shutil

@@ -1,6 +1,7 @@
 //! Loads a thread on first use or because it has unfinished background work, and unloads or deletes it.
 
 use cdg_graph::ActorId;
+use cdg_wire::timeline::append_timeline;
 use cdg_wire::{MAX_ITEM_COUNT, Refusal, ShardId, ThreadName};
 
 use super::ShardHost;
@@ -156,6 +157,14 @@ impl ShardHost {
     /// proposed writes, unless it is deleted or its shard's leadership is lost.
     pub(super) fn unload_thread(&mut self, context: &mut Context, id: ThreadId, refusal: &Refusal) {
         self.report_change(id, LogChange::Unloaded);
+        // A client prunes its copy only if this timeline has acknowledged it.
+        let refusal = match (refusal, context.get_cluster()) {
+            (Refusal::NotFound(message), Ok(cluster)) => {
+                Refusal::NotFound(append_timeline(message, cluster.timeline))
+            }
+            (Refusal::NotFound(_), Err(retry)) => retry,
+            _ => refusal.clone(),
+        };
         for connection in self
             .threads
             .remove(id)

@@ -12,7 +12,6 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use cdg_host::archive::{Candidate, IdlePage, ObjectName, ObjectPointer, StoredObject};
-use cdg_node::NodeId;
 use cdg_wire::{ShardId, ThreadName, get_thread_shard};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -21,10 +20,9 @@ use tokio::sync::oneshot;
 use super::format::encrypt_object;
 use super::pass_error::PassError;
 use super::pass_state::Pass;
+use super::peers::Peers;
 use super::service::Archive;
 use super::verification::Verifier;
-use crate::forwarding::RequestForwarder;
-use crate::inbox::Inbox;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The longest delay of the first pass, and of the one after a failure.
@@ -39,13 +37,9 @@ type ActivityKey = (u64, ThreadName);
 /// The log ranges that a pass has yet to archive.
 type GapQueue = Mutex<VecDeque<(ThreadName, Range<u64>)>>;
 
-pub(crate) async fn run_passes(
-    archive: Arc<Archive>,
-    inbox: Arc<Inbox>,
-    forwarder: RequestForwarder,
-    node_id: NodeId,
-    shard_count: u32,
-) {
+pub(crate) async fn run_passes(archive: Arc<Archive>, peers: Peers, shard_count: u32) {
+    let peers = archive.peers.get_or_init(|| peers.into());
+    let inbox = &peers.inbox;
     let (mut end_time, mut is_complete) = (Instant::now(), false);
     let (inventory, mut previous_bucket) = (Mutex::default(), archive.get_bucket().ok());
     let (mut has_new_settings, mut has_recalls) = (false, false);
@@ -64,11 +58,11 @@ pub(crate) async fn run_passes(
         let pass = Pass {
             archive: &archive,
             bucket: &bucket,
-            inbox: &inbox,
+            inbox,
             shard_count,
             inventory: &inventory,
             includes_redacted: pressure.is_some(),
-            verifier: Verifier::new(&bucket, &inbox, &forwarder, node_id),
+            verifier: Verifier::new(&bucket, peers),
         };
         let is_due = end_time.elapsed() >= bucket.settings.get_pass_interval()
             || (!is_complete && end_time.elapsed() >= MAX_RETRY_DELAY)

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,12 +14,12 @@ use cdg_node::ObjectReader;
 use cdg_wire::{Refusal, ShardId};
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::bucket::{Bucket, RetryLimits};
 use super::format::{SEGMENT_BYTES, decrypt_segment, get_segment_count, get_segment_range};
+use super::peers::{MAX_RANGE_BYTES, ObjectRequest, Peers};
 use super::segment_cache::{SegmentCache, SegmentRead};
 use super::settings::{ArchiveSettings, SETTINGS_FILE};
 use crate::config::Config;
@@ -40,8 +40,8 @@ const MIN_FAILURE_DURATION: Duration = Duration::from_secs(2);
 const OUTAGE_DURATION: Duration = Duration::from_secs(1);
 const NO_ANSWER: &str = "the bucket does not answer";
 const RETRY_DELAY_MS: u32 = 500;
-/// The most stored bytes that a backup gets for one request.
-pub(crate) const MAX_RANGE_BYTES: usize = 1 << 20;
+/// The other nodes that are asked for a segment which this node cannot read.
+const MAX_FALLBACK_COUNT: usize = 2;
 
 thread_local! {
     static READ_DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
@@ -53,14 +53,6 @@ pub(crate) fn limit_object_reads<T>(timeout: Duration, read: impl FnOnce() -> T)
     let result = read();
     READ_DEADLINE.set(None);
     result
-}
-
-/// Asks for stored bytes of an object, which only the key in its pointer decrypts.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ObjectRequest {
-    pub shard: ShardId,
-    pub name: ObjectName,
-    pub range: Range<usize>,
 }
 
 /// For each object whose read has failed: its pointer, and the index of that segment.
@@ -81,6 +73,8 @@ pub(crate) struct Archive {
     outage_time: Arc<Mutex<Option<Instant>>>,
     /// The next inventory takes and examines them.
     pub(super) failed_reads: Arc<Mutex<FailedReads>>,
+    /// Set when the node has started.
+    pub(super) peers: OnceLock<Arc<Peers>>,
     pub(super) last_backup_time: Mutex<Option<Instant>>,
     pub(super) counters: Arc<Counters>,
     runtime: Handle,
@@ -102,6 +96,7 @@ impl Archive {
             transfer_permits: Semaphore::new(MAX_TRANSFER_BYTES).into(),
             outage_time: Arc::default(),
             failed_reads: Arc::default(),
+            peers: OnceLock::new(),
             last_backup_time: Mutex::default(),
             counters,
             runtime,
@@ -223,9 +218,10 @@ impl Archive {
             let (pointer, counters) = (pointer.clone(), self.counters.clone());
             let failed_reads = self.failed_reads.clone();
             let (cache, permits) = (self.cache.clone(), self.transfer_permits.clone());
+            let (peers, outage_time) = (self.peers.get().cloned(), self.outage_time.clone());
             let read = async move {
                 let _permit = permits.acquire_many(byte_count as u32).await;
-                let result = request.await.and_then(|segment| {
+                let mut result = request.await.and_then(|segment| {
                     let plaintext = decrypt_segment(&pointer, index, segment.into());
                     plaintext.map(Bytes::from).map_err(|error| {
                         tracing::error!(%error, shard, "an object is damaged");
@@ -234,7 +230,16 @@ impl Archive {
                     })
                 });
                 if result.as_ref().is_err_and(|error| error != NO_ANSWER) {
-                    (failed_reads.lock()).insert((shard, pointer.name), (pointer, index));
+                    (failed_reads.lock()).insert((shard, pointer.name), (pointer.clone(), index));
+                }
+                if let (Err(error), Some(peers)) = (&result, peers) {
+                    let start_time = Instant::now();
+                    let segment = read_through_peers(&peers, shard, &pointer, index).await;
+                    // The reads that have waited for this one must not each wait for the bucket again.
+                    if error == NO_ANSWER && start_time.elapsed() >= OUTAGE_DURATION {
+                        *outage_time.lock() = Some(Instant::now());
+                    }
+                    result = segment.map_or(result, Ok);
                 }
                 (cache.lock()).finish_read(key, result.as_ref().ok().map(Bytes::len));
                 result
@@ -292,6 +297,32 @@ impl ObjectReader for Archive {
         }
         Ok(output.into())
     }
+}
+
+/// A fault may affect only this node, such as its clock, its link or its settings.
+async fn read_through_peers(
+    peers: &Peers,
+    shard: ShardId,
+    pointer: &ObjectPointer,
+    index: usize,
+) -> Option<Bytes> {
+    let mut members = peers.list_members().await.ok()?;
+    members.retain(|member| member.is_reachable);
+    members.sort_by_cached_key(|_| rand::random::<u32>());
+    for member in members.iter().take(MAX_FALLBACK_COUNT) {
+        let range = get_segment_range(pointer, index);
+        match peers.read_range(member, shard, pointer.name, range).await {
+            Ok(segment) => {
+                if let Ok(plaintext) = decrypt_segment(pointer, index, segment) {
+                    return Some(plaintext.into());
+                }
+            }
+            // Each further node would add a timeout.
+            Err(refusal) if refusal.to_string().contains(NO_ANSWER) => break,
+            Err(_) => {}
+        }
+    }
+    None
 }
 
 /// Returns whether `error` concerns the connection to the bucket, and so all objects.

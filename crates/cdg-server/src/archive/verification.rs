@@ -6,42 +6,28 @@
 use std::time::{Duration, Instant};
 
 use cdg_host::archive::{ObjectName, ObjectPointer};
-use cdg_node::NodeId;
-use cdg_replication::MemberState;
-use cdg_wire::{Request, ShardId};
+use cdg_wire::ShardId;
 use futures_util::future::try_join_all;
 
 use super::bucket::Bucket;
 use super::format::DamagedObject;
 use super::pass_error::PassError;
-use super::service::ObjectRequest;
-use crate::admin::{AdminRequest, encode_request};
-use crate::forwarding::RequestForwarder;
-use crate::inbox::Inbox;
+use super::peers::Peers;
 
 /// The objects of this period share one confirmation. It equals the delay with which a node loads new settings.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(1);
 
 pub(super) struct Verifier<'a> {
     bucket: &'a Bucket,
-    inbox: &'a Inbox,
-    forwarder: &'a RequestForwarder,
-    node_id: NodeId,
+    peers: &'a Peers,
     confirmation_time: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl<'a> Verifier<'a> {
-    pub fn new(
-        bucket: &'a Bucket,
-        inbox: &'a Inbox,
-        forwarder: &'a RequestForwarder,
-        node_id: NodeId,
-    ) -> Self {
+    pub fn new(bucket: &'a Bucket, peers: &'a Peers) -> Self {
         Self {
             bucket,
-            inbox,
-            forwarder,
-            node_id,
+            peers,
             confirmation_time: Default::default(),
         }
     }
@@ -66,25 +52,14 @@ impl<'a> Verifier<'a> {
 
     /// Has each reachable node with replicas read the object `name`. With this node, they must be a majority.
     async fn confirm_bucket(&self, shard: ShardId, name: ObjectName) -> Result<(), PassError> {
-        let mut members = self.inbox.call_node(|node| node.get_status()).await?.nodes;
-        members.retain(|member| {
-            use MemberState::{Active, Draining, Leaving};
-            member.id != self.node_id && matches!(member.state, Active | Draining | Leaving)
-        });
+        let mut members = self.peers.list_members().await?;
         let member_count = members.len() + 1;
         members.retain(|member| member.is_reachable);
         if 2 * (members.len() + 1) <= member_count {
             return Err(PassError::NoMajority);
         }
-        let range = 0..1;
-        let payload = encode_request(&AdminRequest::ReadObject(ObjectRequest {
-            shard,
-            name,
-            range,
-        }));
         let reads = members.iter().map(async |member| {
-            let request = Request::Admin(payload.clone());
-            let response = self.forwarder.send_directly(&member.address, request);
+            let response = self.peers.read_range(member, shard, name, 0..1);
             let node_id = member.id;
             (response.await).map_err(|refusal| PassError::Unconfirmed { node_id, refusal })
         });
