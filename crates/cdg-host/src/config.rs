@@ -4,6 +4,8 @@ use cdg_wire::ReceiptKeys;
 
 #[derive(Clone)]
 pub struct HostConfig {
+    /// The cluster is known not to come from a restore, whatever its timeline.
+    pub is_unrestored: bool,
     pub shard_count: u32,
     /// The secret keys that authenticate blob receipts.
     pub receipt_keys: ReceiptKeys,
@@ -63,6 +65,7 @@ pub struct HostConfig {
 impl Default for HostConfig {
     fn default() -> Self {
         Self {
+            is_unrestored: false,
             shard_count: 256,
             receipt_keys: ReceiptKeys::default(),
             result_key: [0; 32],
@@ -95,6 +98,7 @@ impl HostConfig {
     /// Returns limits so low that small tests reach every one of them.
     pub fn new_tiny(shard_count: u32) -> Self {
         Self {
+            is_unrestored: false,
             shard_count,
             receipt_keys: ReceiptKeys::default(),
             result_key: [0; 32],

@@ -221,6 +221,7 @@ impl Config {
         replication.restore_id = u64::from_le_bytes(self.restore_id.0);
         let mut config = NodeConfig::new(replication);
         config.max_link_window_bytes = u64::from(self.limits.bulk_window_mib.get()) * MIB as u64;
+        config.host.is_unrestored = self.restore_id == RestoreId::default();
         config.host.receipt_keys = self.get_member_secrets().derive_receipt_keys();
         config.host.result_key = self.cluster_secret.select_result_key(self.result_key).0;
         config.host.get_unix_ms =

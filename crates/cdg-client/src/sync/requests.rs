@@ -226,7 +226,8 @@ impl RequestClient {
         .map(drop)
     }
 
-    /// As [`Self::delete_thread`], but also if the bucket has lost objects of `thread`.
+    /// As [`Self::delete_thread`], but also if the bucket has lost objects of `thread`, or a forced
+    /// recovery has lost the thread.
     pub fn force_delete_thread(&mut self, thread: &ThreadName) -> Result<(), SyncError> {
         match self.delete_thread(thread) {
             Err(SyncError::Invalid(_)) => {

@@ -153,6 +153,8 @@ impl Host {
         let context = &self.context;
         let identity = context.connections[&connection].identity.clone();
         let (cluster, unix_ms) = (context.get_cluster(), context.get_unix_ms());
+        let may_be_absent =
+            !context.config.is_unrestored || matches!(request, Request::ForceDeleteThread { .. });
         let (shard_count, [key, _]) = (context.config.shard_count, context.config.receipt_keys);
         let job = Job::new(
             shard,
@@ -170,7 +172,14 @@ impl Host {
                 }
                 Request::DeleteThread { thread } | Request::ForceDeleteThread { thread } => {
                     check_lost_objects(&mut LogReader::new(reader, shard, &thread), &lost_ids)?;
-                    prepare_deletion(reader, shard, cluster?, thread, identity.user.clone())
+                    prepare_deletion(
+                        reader,
+                        shard,
+                        cluster?,
+                        thread,
+                        identity.user.clone(),
+                        may_be_absent,
+                    )
                 }
                 Request::SetFingerprint {
                     project,
@@ -286,11 +295,17 @@ fn prepare_deletion(
     cluster: ClusterIdentity,
     name: ThreadName,
     user: Arc<str>,
+    may_be_absent: bool,
 ) -> Result<RequestAction, Refusal> {
     // A restored cluster may have lost the thread, which a replica would bring back.
-    if cluster.timeline == 0 && catalog::read_status(reader, shard, &name)? == ThreadStatus::Absent
-    {
+    let is_absent = catalog::read_status(reader, shard, &name)? == ThreadStatus::Absent;
+    if is_absent && cluster.timeline == 0 {
         return Err(Refusal::NotFound(format!("thread {name} does not exist")));
+    } else if is_absent && !may_be_absent {
+        // A bootstrap starts a timeline too, and has lost nothing.
+        return Err(Refusal::Invalid(format!(
+            "thread {name} does not exist; if a forced recovery has lost it, --force reserves its name"
+        )));
     }
     check_stored_erasures(reader, shard, &name)?;
     let first_actors = read_first_actors(&mut LogReader::new(reader, shard, &name))?;

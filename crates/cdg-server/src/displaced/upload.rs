@@ -59,7 +59,7 @@ pub(super) fn upload_shard(
     for thread in histories.list_threads()? {
         let result = match histories.compare_thread(&thread)? {
             ThreadDifference::None => continue,
-            ThreadDifference::Deletion => client.delete_thread(&thread).map_err(Into::into),
+            ThreadDifference::Deletion => client.force_delete_thread(&thread).map_err(Into::into),
             ThreadDifference::Deltas { is_absent } => {
                 let directory = tempfile::tempdir_in(temporary_directory)?;
                 let store = Store::open(directory.path(), thread.as_str())?;

@@ -47,7 +47,7 @@ enum Command {
         /// Confirm the deletion
         #[arg(long)]
         yes: bool,
-        /// Also delete a thread whose archived objects are lost, although a replica may have its only copy
+        /// Also delete a thread whose archived objects are lost, or that a forced recovery has lost, although a replica may have its only copy
         #[arg(long)]
         force: bool,
     },
