@@ -4,6 +4,6 @@
 - Scripts: none
 - Finder: a model that read the journal for faults that the known issues omit
 - Symptom: The model [does not follow a comment between equal files](comments_differ_from_model.md), as in seed 12902. CI runs 500 seeds.
-- Reproduction: Not yet tried. It is not known whether the model or the product is right. `CDG_SEED=12902 CDG_SEED_COUNT=1 cargo test -p cdg-core --test properties` runs that seed.
+- Reproduction: It did not reproduce: `CDG_SEED=12902 CDG_SEED_COUNT=1 cargo test -p cdg-core --test properties` passes. That seed may now generate another history, and the gap in the model remains.
 - Fix: None yet.
 - Test: none
