@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: After `git branch -m`, `cdg export git` commits again an export that a rebase had dropped
+- Advice: Read the exported commit after you rename its branch
 - Scripts: `export_restores_commit_dropped_by_rebase`
 - Finder: a model that tested checkouts
 - Trigger: Export three times to one git branch. Drop the first export by a rebase. Rename the branch, and export to it again.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: A process that is killed while it writes a dropped hold leaves a `.cdg-tmp-` file that git would commit
+- Advice: Delete the file
 - Scripts: `killed_drop_leaves_temporary_file`
 - Finder: a model that tested checkouts
 - Trigger: Kill `cdg resolve app.py --source HEAD` after it has created its temporary file. Repeat the command.

@@ -2,6 +2,7 @@
 - Status: open
 - Kind: wrong answers
 - Known issue: Beside a watcher, `cdg merge` and `cdg revert` often print "Updated 0 files" after changing files
+- Advice: Check the result with `git status`
 - Scripts: `merge_beside_watcher_reports_no_files`
 - Finder: a model that tested checkouts
 - Trigger: Plain use; `cdg enable` always starts a watcher. Merge a fork that has changed one file.

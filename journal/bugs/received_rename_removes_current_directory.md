@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: Receiving a rename of a directory's only file deletes and recreates that directory, which breaks shells in it and fails `cdg sync`
+- Advice: Run `cd "$PWD"`, and sync again
 - Scripts: `received_rename_removes_current_directory`
 - Finder: a model that tested checkouts
 - Trigger: A teammate renames `lib/old.py` to `lib/new.py`, the only file there. A shell in `lib` runs `cdg sync`, and then writes a file.

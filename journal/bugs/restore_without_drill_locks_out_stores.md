@@ -2,6 +2,7 @@
 - Status: open
 - Kind: other
 - Known issue: A test restore without `--drill` locks stores and the backup directory out of the running cluster
+- Advice: Pass `--drill` to every test restore
 - Scripts: `restore_without_drill_locks_out_stores`
 - Finder: a model that tested the operator's tools
 - Trigger: An operator's omission. Restore beside a healthy cluster on another address, sync a store and run a backup against it, and stop it.

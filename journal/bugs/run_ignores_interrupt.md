@@ -2,6 +2,7 @@
 - Status: open
 - Kind: crashes and hangs
 - Known issue: `cdg run` discards a launcher's SIGINT whenever it has a controlling terminal
+- Advice: Send SIGTERM
 - Scripts: `run_ignores_interrupt`
 - Finder: a model that tested checkouts
 - Trigger: A launcher that was started in a terminal, or a container with a TTY, sends SIGINT to the process ID of `cdg run`. Plain use.

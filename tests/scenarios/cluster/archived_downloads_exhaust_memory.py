@@ -5,7 +5,7 @@ In the control, the same threads are not archived.
 """
 
 # /// cases
-# default = { duration_s = 90 }
+# default = { duration_s = 90, large = true }
 # ///
 
 import shutil
