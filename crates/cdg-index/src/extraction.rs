@@ -11,6 +11,7 @@ use cdg_delta::{Certainty, FileId, Operation, Role, RunHeader};
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::delta_times::DeltaTimes;
 use crate::record::{
     Insertion, LineRecord, Segment, Shortening, compute_fingerprint, compute_weight, hash_content,
 };
@@ -108,6 +109,7 @@ struct Extractor<'a, 'node> {
     checkouts: Vec<(DeltaId, Arc<str>)>,
     /// The same for the records of commits.
     commits: Vec<(DeltaId, Arc<str>)>,
+    times: DeltaTimes,
 }
 
 pub(crate) fn extract_thread(document: &mut Document<'_>) -> Result<ThreadContent> {
@@ -121,6 +123,7 @@ pub(crate) fn extract_thread(document: &mut Document<'_>) -> Result<ThreadConten
         causes: FxHashMap::default(),
         checkouts: Vec::new(),
         commits: Vec::new(),
+        times: DeltaTimes::default(),
     };
     extractor.read_history()?;
     for (file, causes) in std::mem::take(&mut extractor.causes) {
@@ -191,6 +194,10 @@ impl Extractor<'_, '_> {
                 Operation::CreateFile { .. } => changed_file = Some(FileId::Created(header.id)),
                 Operation::Comment { .. } => {}
                 operation => changed_file = operation.get_file(),
+            }
+            if matches!(header.operation, Operation::Splices { .. }) {
+                // Its chunk is decoded now, while the spans of a file name runs in any order.
+                self.load_time_s(delta)?;
             }
             let branch = &header.branch;
             if is_checkpoint && let Some(changes) = branches.remove(branch) {
@@ -309,19 +316,33 @@ impl Extractor<'_, '_> {
         })
     }
 
-    /// Adds `message` and its ancestors, and returns the prompts among them.
-    fn add_message_chain(&mut self, message: DeltaId) -> Result<Vec<DeltaId>> {
-        let (mut chain, mut next) = (Vec::new(), Some(message));
-        while let Some(id) = next.filter(|id| !chain.contains(id)) {
-            if !self.content.messages.contains_key(&id) {
-                let message = self.load_message(id)?;
-                self.add_message(id, message)?;
+    fn load_time_s(&mut self, delta: DeltaId) -> Result<u64> {
+        if self.times.find_time_s(delta).is_none()
+            && matches!(
+                self.document.get_run_structure(delta)?.operation,
+                Operation::Splices { .. }
+            )
+        {
+            match self.document.get_run(delta) {
+                Err(cdg_core::Error::MissingTranscript(_)) => {}
+                run => self.times.add_run(&run?),
             }
-            chain.push(id);
-            next = self.content.messages[&id].parent;
         }
-        chain.retain(|id| self.content.prompt_terms.contains_key(id));
-        Ok(chain)
+        match self.times.find_time_s(delta) {
+            Some(time_s) => Ok(time_s),
+            None => Ok(self.load_header(delta)?.time_ms / 1000),
+        }
+    }
+
+    /// Adds `message` and its ancestors.
+    fn add_message_chain(&mut self, message: DeltaId) -> Result<()> {
+        let mut next = Some(message);
+        while let Some(id) = next.filter(|id| !self.content.messages.contains_key(id)) {
+            let message = self.load_message(id)?;
+            next = message.parent;
+            self.add_message(id, message)?;
+        }
+        Ok(())
     }
 
     fn add_message(&mut self, id: DeltaId, message: Message) -> Result<()> {
@@ -376,14 +397,15 @@ impl Extractor<'_, '_> {
 
     fn add_file(&mut self, file: FileId, causes: FxHashSet<DeltaId>) -> Result<()> {
         let paths = self.paths.remove(&file).unwrap_or_default();
+        let mut visited_messages = FxHashSet::default();
         for cause in causes {
-            for prompt in self.add_message_chain(cause)? {
-                self.content
-                    .prompt_terms
-                    .entry(prompt)
-                    .or_default()
-                    .paths
-                    .extend(paths.clone());
+            self.add_message_chain(cause)?;
+            let mut next = Some(cause);
+            while let Some(id) = next.filter(|&id| visited_messages.insert(id)) {
+                if let Some(terms) = self.content.prompt_terms.get_mut(&id) {
+                    terms.paths.extend(paths.iter().cloned());
+                }
+                next = self.content.messages[&id].parent;
             }
         }
         self.content.terms.paths.extend(paths);
@@ -542,7 +564,7 @@ impl Extractor<'_, '_> {
                 .get_graph()
                 .get_depth(known_delta)
                 .map_or(0, u64::from),
-            time_s: self.load_header(known_delta)?.time_ms / 1000,
+            time_s: self.load_time_s(known_delta)?,
         }))
     }
 }

@@ -9,6 +9,7 @@ mod alignment;
 mod catch_up;
 mod checkpoint;
 mod connection;
+mod delta_times;
 mod document_cache;
 mod download;
 mod extraction;

@@ -6,8 +6,6 @@ has none.
 
 # /// cases
 # default.duration_s = 75
-# default.failure = 'got no result, and \d+ s of CPU time'
-# default.intermittent = true
 # ///
 
 import time

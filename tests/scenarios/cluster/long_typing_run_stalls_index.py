@@ -6,8 +6,6 @@ control, it starts a new actor after each save.
 
 # /// cases
 # default.duration_s = 90
-# default.failure = 'got no result, and \d+ s of CPU time'
-# default.intermittent = true
 # ///
 
 import random
