@@ -7,6 +7,8 @@ use encoding_rs::{Encoding, UTF_16BE, UTF_16LE};
 
 use crate::{BlobId, BlobRange, join_ranges};
 
+/// UTF-32 takes this many bytes for one byte of ASCII.
+pub const MAX_ENCODING_FACTOR: usize = 4;
 const LEGACY_ENCODINGS: &str = "big5 euc-jp euc-kr gb18030 ibm866 iso-8859-2 iso-8859-5 iso-8859-7 \
     iso-8859-15 koi8-r koi8-u macintosh shift_jis windows-874 windows-1250 windows-1251 \
     windows-1252 windows-1253 windows-1254 windows-1255 windows-1256 windows-1257 windows-1258";
@@ -115,11 +117,6 @@ pub struct BlobPatterns(BTreeSet<Vec<u8>>);
 impl BlobPatterns {
     pub fn new(text: &str) -> Self {
         Self(list_encodings(text))
-    }
-
-    /// Returns whether `content` can hold the text without a match.
-    pub fn is_compressed(content: &[u8]) -> bool {
-        has_compression_signature(content) && str::from_utf8(content).is_err()
     }
 
     /// Lists the occurrences in the `content` of `blob`. In UTF-8 they count scalars, so that the

@@ -62,7 +62,9 @@ mod shards;
 pub mod store;
 mod sweep_state;
 
-pub use self::blobs::{StoredBlob, is_blob_erasure_key, read_next_blobs};
+pub use self::blobs::{
+    BlobWindow, StoredBlob, fold_next_blobs, is_blob_erasure_key, read_next_blobs,
+};
 pub use self::config::{HostConfig, HostMetrics};
 pub use self::disk_headroom::DiskHeadroom;
 pub use self::fingerprints::FingerprintSet;

@@ -7,7 +7,7 @@ control omits the redaction.
 """
 
 # /// cases
-# default = { duration_s = 60, failure = 'got ..exit_statuses.: \[-6', large = true }
+# default = { duration_s = 60, large = true }
 # ///
 
 import resource

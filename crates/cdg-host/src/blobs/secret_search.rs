@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cdg_delta::encodings::BlobPatterns;
+use cdg_delta::encodings::{BlobPatterns, MAX_ENCODING_FACTOR};
 use cdg_delta::limits::MAX_REDACTED_RANGE_COUNT;
 use cdg_delta::{BlobId, decode_manifest_part};
 use cdg_wire::{BlobRedaction, ClusterId};
@@ -12,8 +12,6 @@ use crate::fingerprints::FingerprintSet;
 
 /// The next attempt of the upload finds the other ranges.
 const MAX_REDACTION_COUNT: usize = 32;
-/// UTF-32 takes this many bytes for one byte of ASCII.
-const MAX_ENCODING_FACTOR: usize = 4;
 
 /// Recovers the fingerprinted texts of one blob, piece by piece.
 pub(super) struct SecretSearch<'a> {

@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use cdg_delta::encodings::MAX_ENCODING_FACTOR;
 use cdg_delta::{BlobId, decode_manifest_part};
 use cdg_host::store::{ReadError, ShardReader};
-use cdg_host::{FingerprintSet, ScanState, Sweep, read_next_blobs};
+use cdg_host::{BlobWindow, FingerprintSet, ScanState, StoredBlob, Sweep, fold_next_blobs};
 use cdg_node::ShardRequest;
 use cdg_wire::{ClusterId, Refusal, ShardId, ThreadName};
 
@@ -79,15 +80,26 @@ impl Pass {
             (_, Some(sweep)) if set.is_empty() => Ok(Step::FinishSweep(sweep)),
             (Cursor::Threads(after), _) => self.read_threads(reader, (project, shard), &after),
             (Cursor::Blobs(after), Some(sweep)) if !self.needs_repetition => {
-                let blobs = read_next_blobs(reader, shard, project, after, BLOB_PAGE_BYTES)?;
+                let overlap_bytes = MAX_ENCODING_FACTOR * set.get_max_text_bytes().unwrap_or(0);
+                let check_window = |blob: &mut StoredBlob<bool>, window: &BlobWindow| {
+                    blob.content = blob.content
+                        || (set.has_erasable_text(cluster, &window.content)
+                            && !(window.is_whole_blob
+                                && decode_manifest_part(&window.content).is_ok()));
+                };
+                let blobs = fold_next_blobs(
+                    reader,
+                    (shard, project),
+                    after,
+                    BLOB_PAGE_BYTES,
+                    overlap_bytes,
+                    check_window,
+                )?;
                 let Some(last_id) = blobs.last().map(|blob| blob.id) else {
                     return Ok(Step::FinishSweep(sweep));
                 };
                 // The scan of a thread in another shard, or the command, has yet to erase such a blob.
-                let has_secret = blobs.iter().any(|blob| {
-                    set.has_erasable_text(cluster, &blob.content)
-                        && decode_manifest_part(&blob.content).is_err()
-                });
+                let has_secret = blobs.iter().any(|blob| blob.content);
                 match has_secret {
                     true => self.delay_next_step(),
                     false => self.cursor = Cursor::Blobs(Some(last_id)),

@@ -18,6 +18,7 @@
 //! are equal. A verified copy is never replaced.
 
 mod fallback;
+pub(super) mod listing;
 mod secrets;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -211,58 +212,6 @@ pub fn parse_hash_key(key: &[u8]) -> Option<(Arc<str>, BlobId)> {
     let (prefix, id) = key.split_last_chunk::<2>()?.0.split_last_chunk()?;
     let project = str::from_utf8(prefix.get(1..)?.strip_suffix(&[0])?).ok()?;
     Some((project.into(), BlobId(*id)))
-}
-
-/// The pieces of one copy of a blob.
-pub struct StoredBlob {
-    pub id: BlobId,
-    pub content: Vec<u8>,
-    /// `false` for the pieces of an unfinished upload.
-    pub is_finished: bool,
-}
-
-/// Reads the blobs of `project` that follow the ID `after`, until they have `max_bytes`.
-pub fn read_next_blobs(
-    reader: &mut dyn ShardReader,
-    shard: ShardId,
-    project: &str,
-    after: Option<BlobId>,
-    max_bytes: usize,
-) -> Result<Vec<StoredBlob>, ReadError> {
-    let cursor = after.map_or(Vec::new(), |id| [&id.0[..], &[u8::MAX; 3]].concat());
-    let [start, end] = [(b'p', &cursor[..]), (b'p' + 1, &[])]
-        .map(|(kind, suffix)| build_key(project, kind, suffix));
-    let (mut blobs, mut byte_count, mut result) = (Vec::<StoredBlob>::new(), 0, Ok(()));
-    let mut add_piece = |key: &[u8], value: Bytes| -> Result<bool, DecodeError> {
-        let (prefix, index) = key.split_last_chunk().ok_or(DecodeError::Truncated)?;
-        let id = BlobId(*prefix.last_chunk().ok_or(DecodeError::Truncated)?);
-        if byte_count >= max_bytes && blobs.last().is_some_and(|blob| blob.id != id) {
-            return Ok(false);
-        }
-        let is_finished = u32::from(u16::from_be_bytes(*index)) < CANDIDATE_START_INDEX;
-        let content = decompress_piece(&value)?;
-        byte_count += key.len() + content.len();
-        match blobs.last_mut() {
-            Some(blob) if (blob.id, blob.is_finished) == (id, is_finished) => {
-                blob.content.extend(content)
-            }
-            _ => blobs.push(StoredBlob {
-                id,
-                content,
-                is_finished,
-            }),
-        }
-        Ok(true)
-    };
-    reader.scan(shard, &start, &end, &mut |key, value| {
-        add_piece(key, value).map_err(|error| result = Err(error)) == Ok(true)
-    })?;
-    result?;
-    for blob in &mut blobs {
-        let record = Record::decode(reader.get(shard, &build_key(project, b'm', &blob.id.0))?)?;
-        blob.is_finished &= record.piece_count > 0;
-    }
-    Ok(blobs)
 }
 
 struct BlobStorage<'a> {
