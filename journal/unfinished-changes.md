@@ -34,3 +34,15 @@ for a later creation, so the gate lets a directory extend a file in place up to 
 The first version accepted every creation while git's index was unchanged. `discard_reaches_new_follower removal` then failed: `git checkout-index -af`
 leaves the same evidence as `make`. A creation now counts only beside a watcher, which publishes a removal that nobody has decided to share.
 There, that plumbing command brings the file back for teammates too.
+
+## Removals that git leaves no record of
+
+A checkout that fails after its removals changes neither the index nor the reflog. Its only trace is the time of the git directory, which `git status` changes too.
+
+| Option | Result |
+| --- | --- |
+| Hold every removal that precedes a git command | With `git status` in a shell prompt, every `rm` in a shared branch is held. |
+| Hold the removals that a scan saw while git was running | Needs a watcher. |
+| **Ask whether a commit explains them** | A removal that commits outside `HEAD` make is rarely a coincidence, and gets a label. Other targets, such as an ancestor, must explain a complete set: git removes all files that its target lacks before it writes any. That, and an absent file with a filter, can be a coincidence, so it is only held, and only beside a follower. |
+
+A failed checkout of a commit that none of the 20 latest references names, and that removes nothing since its merge base, still looks like `rm`.

@@ -138,7 +138,7 @@ impl ScanTime {
         metadata.modified().is_ok_and(|time| !self.precedes(time))
     }
 
-    fn precedes(self, time: SystemTime) -> bool {
+    pub fn precedes(self, time: SystemTime) -> bool {
         let is_coarse = (time.duration_since(UNIX_EPOCH)).is_ok_and(|age| age.subsec_nanos() == 0);
         time >= self.0 || (is_coarse && time + COARSE_RESOLUTION > self.0)
     }

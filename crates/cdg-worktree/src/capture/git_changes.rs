@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Capture;
 use super::disk_state::DiskState;
 use super::index_editor::IndexEditor;
+use crate::admission::scan_time::ScanTime;
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::index::IndexEntry;
 use crate::disk::split_path;
@@ -130,9 +131,9 @@ impl Capture {
 
     /// Returns `None` outside a git checkout. Call it before the snapshot of this scan is saved.
     pub(super) fn load_git_baseline(&self, state: &DiskState) -> Result<Option<GitBaseline>> {
-        if self.get_checkout().is_none() {
+        let Some(repository) = self.get_checkout() else {
             return Ok(None);
-        }
+        };
         let (mut blobs, changes) = (self.load_staged_blobs()?, state.changes.iter());
         let (mut old_index, mut unreplaced_paths) =
             (IndexEditor::new(&self.database), BTreeSet::new());
@@ -147,6 +148,7 @@ impl Capture {
         }
         Ok(Some(GitBaseline {
             unreplaced_paths,
+            unstaged_removals: self.list_unstaged_removals(repository, state)?,
             may_be_rebuild: !state.created_paths.is_empty()
                 && state.old_git.as_ref() == Some(&state.new_git)
                 && self.layout.is_watched()?,
@@ -261,6 +263,29 @@ impl Capture {
         (repository.label_paths([old, new], &staged_blobs.collect(), &writes, &files)).map(Some)
     }
 
+    /// Returns whether `state` has a removal, and git has run in `repository` since the previous scan.
+    fn has_possible_git_removal(&self, repository: &Repository, state: &DiskState) -> Result<bool> {
+        Ok(state.changes.iter().any(|change| change.content.is_none())
+            && repository.has_run_since(ScanTime::load(&self.layout)?))
+    }
+
+    /// Lists the removals of `state` that git's index lacks, if a failed git command may have made them.
+    fn list_unstaged_removals(
+        &self,
+        repository: &Repository,
+        state: &DiskState,
+    ) -> Result<BTreeSet<String>> {
+        if !self.has_possible_git_removal(repository, state)? {
+            return Ok(BTreeSet::new());
+        }
+        let staged_blobs = state.new_git.staged_blobs.as_ref();
+        let is_staged =
+            |path: &String| staged_blobs.and_then(|blobs| blobs.get(path)) == Some(&None);
+        let removals = (state.changes.iter())
+            .filter(|change| change.content.is_none() && !is_staged(&change.path));
+        Ok(removals.map(|change| change.path.clone()).collect())
+    }
+
     /// Lists the changes that git can have made. It never moves a file or writes into one.
     fn list_replaced_files<'s>(
         &self,
@@ -288,6 +313,7 @@ impl Capture {
                 || index.get_entry(path)?.and_then(|entry| entry.identity) != identity)
         };
         let moved_paths = BTreeSet::from_iter(moves.old_paths.values());
+        let may_have_removed = has_activity || self.has_possible_git_removal(repository, state)?;
         for FileChange { path, content } in &state.changes {
             let Some(own_path) = change.select_path(path, &state.new_git) else {
                 continue;
@@ -296,7 +322,7 @@ impl Capture {
                 Some(content) if is_replaced(path, own_path)? => {
                     DiskFile::Blob(compute_blob(content, digit_count))
                 }
-                None if has_activity && !moved_paths.contains(path) => DiskFile::Absent,
+                None if may_have_removed && !moved_paths.contains(path) => DiskFile::Absent,
                 _ => continue,
             };
             files.insert(own_path, file);

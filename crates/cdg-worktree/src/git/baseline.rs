@@ -57,6 +57,9 @@ pub struct GitBaseline {
     /// The changed files that have kept their inode. Git never writes into a file.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unreplaced_paths: BTreeSet<String>,
+    /// The removed files that git's index still has, if git has run since the previous scan.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unstaged_removals: BTreeSet<String>,
     /// `None` unless `git commit` has run since the previous scan.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unscanned_commits: Option<UnscannedCommits>,

@@ -7,6 +7,7 @@ use super::{GitSnapshot, Repository, split_fields};
 use crate::digest::compute_digest;
 use crate::error::Result;
 
+/// The whole reflog of `HEAD` is read only if this many entries do not reach the previous snapshot.
 const MAX_REFLOG_ENTRY_COUNT: usize = 200;
 pub(super) const MAX_RECENT_COMMITS_OPTION: &str = "-n300";
 /// Reflog entries have no ID and can repeat, so a position is the digests of this many.
@@ -96,7 +97,12 @@ impl Repository {
         let Some(head) = new.head.as_deref().filter(|_| has_moved) else {
             return Ok(Vec::new());
         };
-        let reflog = self.read_reflog("HEAD", MAX_REFLOG_ENTRY_COUNT)?;
+        let mut reflog = self.read_reflog("HEAD", MAX_REFLOG_ENTRY_COUNT)?;
+        if reflog.lines().count() == MAX_REFLOG_ENTRY_COUNT
+            && list_new_entries(&reflog, old, head).is_none()
+        {
+            reflog = self.read_reflog("HEAD", i32::MAX as usize)?;
+        }
         let entries = match list_new_entries(&reflog, old, head) {
             Some(entries) => entries,
             None if old.branch == new.branch && self.is_local_commit(head, old)? => {
@@ -107,7 +113,7 @@ impl Repository {
         Ok(join_entries(&entries, old))
     }
 
-    /// Without a reflog, returns whether `head` continues that of `old`, and is on no other branch.
+    /// Without a reflog, returns whether `head` continues that of `old` by commits that no other branch has.
     fn is_local_commit(&self, head: &str, old: &GitSnapshot) -> Result<bool> {
         let references = self.query(&["for-each-ref", "--count=2", "--contains", head])?;
         let Some(old_head) = old.head.as_deref().filter(|old_head| *old_head != head) else {
@@ -118,8 +124,27 @@ impl Repository {
                 && self.resolve_commit(old_head)?.is_some()
                 && self
                     .query(&["merge-base", "--is-ancestor", old_head, head])?
-                    .is_some(),
+                    .is_some()
+                && !self.has_merged_commits(old_head, head, old.branch.as_deref())?,
         )
+    }
+
+    /// Returns whether a commit after `old_head`, up to `head`, is a merge or on another branch than `branch`.
+    fn has_merged_commits(&self, old_head: &str, head: &str, branch: Option<&str>) -> Result<bool> {
+        let (range, exclusion) = (
+            format!("{old_head}..{head}"),
+            format!("--exclude={}", branch.unwrap_or_default()),
+        );
+        let count_commits =
+            |options: &[&str]| self.query(&[&["rev-list", "--count", &range], options].concat());
+        Ok(count_commits(&[])?
+            != count_commits(&[
+                "--no-merges",
+                "--not",
+                &exclusion,
+                "--branches",
+                "--remotes",
+            ])?)
     }
 
     /// Lists the old and the new object of each change of `paths` in the latest commits
@@ -204,7 +229,7 @@ impl Repository {
         }
     }
 
-    fn is_partial_clone(&self) -> Result<bool> {
+    pub(super) fn is_partial_clone(&self) -> Result<bool> {
         let pattern = r"^(extensions\.partialclone|remote\..*\.promisor)$";
         Ok(self.query(&["config", "--get-regexp", pattern])?.is_some())
     }

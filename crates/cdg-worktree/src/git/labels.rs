@@ -113,9 +113,9 @@ impl PathEvidence<'_> {
             .chain(self.committed_blobs.iter().flatten())
     }
 
-    /// Returns whether new commits have removed the path, and nothing has created it again.
-    fn is_committed_removal(&self) -> bool {
-        *self.disk == DiskFile::Absent && self.committed_blobs.last() == Some(&None)
+    /// Returns whether the file is absent, and the last new commit of the path, if any, has removed it.
+    fn is_removal(&self) -> bool {
+        *self.disk == DiskFile::Absent && self.committed_blobs.last().is_none_or(Option::is_none)
     }
 
     /// Lists the objects into which a command may have merged since the previous snapshot.
@@ -311,7 +311,7 @@ impl Repository {
         let histories = self.read_path_histories([previous, current], writes, &evidence)?;
         let blobs = PathBlobs::from_iter(evidence.iter().filter_map(|(&path, evidence)| {
             let history = &histories[path];
-            if history.has_unmerged_removal && evidence.is_committed_removal() {
+            if history.has_unmerged_removal && evidence.is_removal() {
                 return Some((path.to_owned(), None));
             }
             let label = evidence.select_label(|blob| match writes.is_committed(path, Some(blob)) {
@@ -365,7 +365,7 @@ impl Repository {
     ) -> Result<HashMap<&'a str, PathHistory>> {
         let [mut uncommitted_paths, mut committed_paths] = [BTreeSet::new(), BTreeSet::new()];
         for (&path, evidence) in evidence {
-            if evidence.is_committed_removal() {
+            if evidence.is_removal() && evidence.select_label(|_| false) != Some(None) {
                 committed_paths.insert(path);
             }
             if evidence.select_label(|_| false) == evidence.select_label(|_| true) {

@@ -4,6 +4,7 @@
 mod baseline;
 mod conversion;
 mod export;
+mod failed_checkouts;
 mod history;
 mod index_entries;
 mod labels;

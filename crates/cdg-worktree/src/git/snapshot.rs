@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::submodules::{MODULES_FILE_NAME, Submodule, is_in_submodule};
 use super::{PathBlobs, Repository, compute_fingerprint};
+use crate::admission::scan_time::ScanTime;
 use crate::clock::{convert_to_ms, get_time_ms};
 use crate::error::Result;
 use crate::platform::may_have_writer;
@@ -362,6 +363,14 @@ impl Repository {
         (metadata.and_then(|metadata| metadata.created()).ok()).is_none_or(|time| {
             time + TIMESTAMP_LAG >= UNIX_EPOCH + Duration::from_millis(snapshot.time_ms)
         })
+    }
+
+    /// Returns whether a git command may have taken or released a lock since `time`. One that fails
+    /// leaves no other trace of the files that it has removed.
+    pub(crate) fn has_run_since(&self, time: Option<ScanTime>) -> bool {
+        let write_time = get_modification_time(&self.git_directory);
+        (time.zip(write_time)).is_none_or(|(time, write_time)| time.precedes(write_time))
+            || self.git_directory.join("index.lock").exists()
     }
 
     /// Git holds `index.lock` while it writes files, and releasing it modifies the git directory.

@@ -47,6 +47,8 @@ pub enum Reason {
     UnreadableHistory,
     /// It was committed before a scan, and shares lines with a commit that `HEAD` lacks.
     PossibleMerge,
+    /// It is a removal with which git's checkout of another commit would start.
+    PossibleCheckout,
     Gate(HoldReason),
 }
 
@@ -58,6 +60,9 @@ impl fmt::Display for Reason {
                 formatter.write_str("cannot be compared with an earlier thread")
             }
             Self::PossibleMerge => formatter.write_str("may be git's merge of another git branch"),
+            Self::PossibleCheckout => {
+                formatter.write_str("may be from a git command that has failed")
+            }
             Self::Gate(reason) => reason.fmt(formatter),
         }
     }
@@ -138,6 +143,8 @@ struct GateContext<'a> {
     baseline_files: BTreeMap<String, BaselineFile>,
     /// `None` until then, and unless git may have committed a merge.
     unmerged_lines: Option<UnmergedLines>,
+    /// The removals that a failed git command may have made. Empty until then.
+    checkout_removals: BTreeSet<String>,
     /// For each new path, the deltas by which files have left it.
     vacating_deltas: BTreeMap<String, Vec<DeltaId>>,
 }
@@ -248,6 +255,10 @@ impl Recorder<'_> {
         let (cache, database) = (&mut self.committed_files, self.capture.get_database());
         context.baseline_files = repository
             .read_baseline_files(baseline, &paths, cache, || database.list_spooled_paths())?;
+        if !baseline.unstaged_removals.is_disjoint(&paths) {
+            context.checkout_removals =
+                repository.list_checkout_removals(baseline, &self.capture.get_settings()?)?;
+        }
         if let Some(unscanned) = &baseline.unscanned_commits
             && !unscanned.paths.is_disjoint(&paths)
         {
@@ -284,6 +295,7 @@ impl Recorder<'_> {
             facts,
             baseline_files: BTreeMap::new(),
             unmerged_lines: None,
+            checkout_removals: BTreeSet::new(),
             vacating_deltas,
         })
     }
@@ -395,6 +407,12 @@ impl Recorder<'_> {
                 Some(_) => Decision::hold_all(update, Reason::Gate(HoldReason::ContinuesHold)),
                 None => Decision::default(),
             });
+        }
+        if update.new.is_none()
+            && !update.is_path_proven
+            && context.checkout_removals.contains(path)
+        {
+            return Ok(Decision::hold_all(update, Reason::PossibleCheckout));
         }
         if let Some(lines) = context
             .unmerged_lines
