@@ -45,4 +45,7 @@ A checkout that fails after its removals changes neither the index nor the reflo
 | Hold the removals that a scan saw while git was running | Needs a watcher. |
 | **Ask whether a commit explains them** | A removal that commits outside `HEAD` make is rarely a coincidence, and gets a label. Other targets, such as an ancestor, must explain a complete set: git removes all files that its target lacks before it writes any. That, and an absent file with a filter, can be a coincidence, so it is only held, and only beside a follower. |
 
+The first version compared the targets with `HEAD` of the previous scan, and so held a committed `git rm` of a file that `origin/main` lacks. Two existing
+tests caught that. A removal now counts only while git's index has the file.
+
 A failed checkout of a commit that none of the 20 latest references names, and that removes nothing since its merge base, still looks like `rm`.

@@ -1,7 +1,7 @@
 # `cdg resume` writes the clone's uncommitted changes to the teammate's branch, which edits and deletes the teammate's files
 - Status: fixed
 - Kind: data loss
-- Scripts: `resume_shares_uncommitted_changes`
+- Scripts: `resume_shares_uncommitted_changes`, `resume_with_taken_name_joins_source`
 - Finder: a model that tested checkouts
 - Trigger: Run `cdg resume THREAD .` in a git clone that has an uncommitted edit and a removed file. Both people run `cdg sync`.
 - Symptom: Without a merge, hold or warning, the teammate's `billing.py` is deleted and `app.py` gets the debug line. If both changed one line, the teammate's file gets `compute(444333)` and a conflict. The history keeps the old text.

@@ -66,6 +66,11 @@ pub enum Error {
          check out that commit, or clone into an empty directory"
     )]
     CommitMismatch { expected: String, actual: String },
+    #[error(
+        "submodule {0:?} is not at the commit that the thread starts from; \
+         run `git submodule update --recursive`, or clone into an empty directory"
+    )]
+    OutdatedSubmodule(String),
     #[error("cannot {operation} {path:?}")]
     Io {
         operation: &'static str,

@@ -135,7 +135,11 @@ pub fn resume_thread(
     if !(is_repeated && is_taken) {
         let head = worktree.replica.switch_branch(&source)?;
         if let Some(repository) = Repository::open(&root) {
-            find_commit_base(&mut worktree, repository.resolve_commit("HEAD")?.as_deref())?;
+            find_commit_base(
+                &mut worktree,
+                &repository,
+                repository.resolve_commit("HEAD")?.as_deref(),
+            )?;
         }
         if !is_taken {
             let layout = worktree.get_layout();

@@ -62,6 +62,14 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     let previous = Layout::load(&root)?;
     let directory = Directory::prepare(&root)?;
     let lock = acquire_setup_lease(&directory.repository_directory)?;
+    let pruned = match previous
+        .as_ref()
+        .filter(|layout| layout.get_thread() != thread)
+    {
+        Some(layout) => open_pruned_state(layout)?,
+        None => None,
+    };
+    let previous = previous.filter(|_| pruned.is_none());
     crate::automatic::exclude_unrecorded_files(&directory.repository_directory)?;
     if let Some(layout) = previous
         .as_ref()
@@ -73,8 +81,11 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     let thread = select_thread(
         &directory,
         thread,
-        (&repository, commit.as_deref()),
-        previous.as_ref(),
+        commit.as_deref(),
+        |commit| match &previous {
+            Some(layout) => has_uncommitted_edits(layout, &repository, commit),
+            None => Ok(pruned.is_some()),
+        },
     )?;
     let mut worktree = Worktree::open(directory.join_thread(thread, MAIN_BRANCH, None)?)?;
     let previous = previous.filter(|layout| layout != worktree.get_layout());
@@ -88,7 +99,7 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     let previous_capture = previous.as_ref().map(|previous| &previous.capture);
     if is_new {
         let thread = worktree.get_layout().get_local_thread();
-        thread.set_inherited(previous.is_some())?;
+        thread.set_inherited(previous.is_some() || pruned.is_some())?;
         imported_count = import_commit(
             &mut worktree,
             &repository,
@@ -117,6 +128,12 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
             worktree.open_recorder()?.record_held_bases(held_bases)?;
         }
     }
+    if let Some((capture, quarantined_paths)) = &pruned {
+        worktree
+            .open_recorder()?
+            .quarantine_files(quarantined_paths)?;
+        worktree.capture.inherit_ignore_rules(capture)?;
+    }
     worktree.open_recorder()?.verify_index()?;
     worktree.activate()?;
     if let Some(previous) = &mut previous {
@@ -140,6 +157,17 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     ))
 }
 
+/// If the thread of `layout` was pruned while its directory was absent, and has not been downloaded
+/// again, returns all that is left: the capture database, and the quarantined paths.
+fn open_pruned_state(layout: &Layout) -> Result<Option<(Capture, Vec<String>)>> {
+    let capture = Capture::open(layout.clone())?;
+    let Some(paths) = capture.list_pruned_quarantine()? else {
+        return Ok(None);
+    };
+    let counts = layout.get_local_thread().open_store()?.get_counts()?;
+    Ok((counts.delta_count == 0).then_some((capture, paths)))
+}
+
 /// Returns whether the thread's files are still those of its import of `commit`, as after an interrupted `init`.
 fn has_only_import(worktree: &mut Worktree, commit: Option<&str>) -> Result<bool> {
     let (import, imported_commit) = worktree.find_first_import()?.unzip();
@@ -149,12 +177,12 @@ fn has_only_import(worktree: &mut Worktree, commit: Option<&str>) -> Result<bool
 }
 
 /// Returns the repository's thread `name` if `directory` was on it, if an interrupted `init` left it empty,
-/// or if it starts from `commit` and the directory has no edits of its `previous` thread. Otherwise starts one.
+/// or if it starts from `commit` and the directory has no edits of its previous thread. Otherwise starts one.
 fn select_thread(
     directory: &Directory,
     name: &str,
-    (repository, commit): (&Repository, Option<&str>),
-    previous: Option<&Layout>,
+    commit: Option<&str>,
+    has_earlier_edits: impl Fn(&str) -> Result<bool>,
 ) -> Result<LocalThread> {
     let threads = LocalThread::list_all(&directory.repository_directory)?;
     let renamed = threads
@@ -170,9 +198,7 @@ fn select_thread(
         }
         if let Some(commit) = commit
             && thread.read_first_commit()?.as_deref() == Some(commit)
-            && !previous.map_or(Ok(false), |layout| {
-                has_uncommitted_edits(layout, repository, commit)
-            })?
+            && !has_earlier_edits(commit)?
         {
             return Ok(thread.clone());
         }
@@ -246,8 +272,16 @@ fn import_commit(
     Ok(file_count)
 }
 
-/// Returns the version of the thread that has the files of `commit`, which must be its first one.
-pub(crate) fn find_commit_base(worktree: &mut Worktree, commit: Option<&str>) -> Result<Frontier> {
+/// Returns the version of the thread that has the files of `commit`, which is `HEAD` of `repository` and must
+/// be the thread's first commit.
+pub(crate) fn find_commit_base(
+    worktree: &mut Worktree,
+    repository: &Repository,
+    commit: Option<&str>,
+) -> Result<Frontier> {
+    if let Some(path) = repository.find_outdated_submodule()? {
+        return Err(Error::OutdatedSubmodule(path));
+    }
     match (commit, worktree.find_first_import()?) {
         (None, _) => Ok(Frontier::default()),
         (Some(actual), Some((import, expected))) if actual == expected => Ok(import.into()),
@@ -266,7 +300,7 @@ fn join_at_commit(
     is_owner: bool,
 ) -> Result<()> {
     let commit = repository.resolve_commit("HEAD")?;
-    let base = find_commit_base(worktree, commit.as_deref())?;
+    let base = find_commit_base(worktree, repository, commit.as_deref())?;
     let mut files = seed_checkout(worktree, None, repository, commit.as_deref(), None)?;
     let imported_files = worktree.get_document().list_files(&base)?.into_iter();
     let imported_paths = BTreeSet::from_iter(imported_files.map(|file| file.path));

@@ -4,7 +4,7 @@
 """
 
 # /// cases
-# default = { duration_s = 3, failure = 'is empty' }
+# default = { duration_s = 3 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

@@ -84,7 +84,8 @@ pub struct DiskState {
     pub(super) former_submodule_paths: Vec<String>,
     /// `None` if the scan has not examined them. Each has whether its removal is confirmed.
     pub(super) departed_submodules: Option<BTreeMap<String, bool>>,
-    pub(super) unscanned_commits: Option<UnscannedCommits>,
+    /// By the path of their submodule, which is empty for the outermost repository.
+    pub(super) unscanned_commits: BTreeMap<String, UnscannedCommits>,
 }
 
 impl DiskState {

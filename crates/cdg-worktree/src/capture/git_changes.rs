@@ -15,7 +15,7 @@ use crate::disk::split_path;
 use crate::error::Result;
 use crate::git::{
     DETACHED_HEAD, DiskFile, GitBaseline, GitBlob, GitLabels, GitSnapshot, Movement, MovementKind,
-    PathBlobs, Repository, RepositoryChange, UnscannedCommits, compute_object_id,
+    PathBlobs, Repository, RepositoryChange, UnscannedCommits, UnstagedRemovals, compute_object_id,
 };
 use crate::renames::ProvenMoves;
 
@@ -146,15 +146,17 @@ impl Capture {
                 unreplaced_paths.insert(path.clone());
             }
         }
+        let mut submodule_commits = state.unscanned_commits.clone();
         Ok(Some(GitBaseline {
             unreplaced_paths,
-            unstaged_removals: self.list_unstaged_removals(repository, state)?,
+            unstaged_removals: self.find_unstaged_removals(repository, state)?,
             may_be_rebuild: !state.created_paths.is_empty()
                 && state.old_git.as_ref() == Some(&state.new_git)
                 && self.layout.is_watched()?,
             commit: (state.old_git.as_ref().unwrap_or(&state.new_git).head).clone(),
             staged_blobs: (changes.filter_map(|change| blobs.remove_entry(&change.path))).collect(),
-            unscanned_commits: state.unscanned_commits.clone(),
+            unscanned_commits: submodule_commits.remove(""),
+            submodule_commits,
         }))
     }
 
@@ -184,28 +186,17 @@ impl Capture {
             change.matches_commit = labels.matches_head;
             files = self.take_labelled_files(repository, state, &labels.blobs)?;
             change.new_commits = labels.new_commits;
-            let has_commit = movements
-                .iter()
-                .any(|movement| movement.kind == MovementKind::Commit);
-            if has_commit && !labels.unlabelled_paths.is_empty() {
-                let commits = movements
-                    .into_iter()
-                    .flat_map(|movement| movement.new_commits);
-                state.unscanned_commits = Some(UnscannedCommits {
-                    commits: commits.chain([change.commit.clone()]).collect(),
-                    paths: labels.unlabelled_paths,
-                });
-            }
         }
         let is_needed = has_new_branch || !files.is_empty() || !change.unscanned_edits.is_empty();
         Ok(is_needed.then_some((change, files)))
     }
 
     /// Adds the labels of the submodules to those of `repository`, whose `HEAD` has had `movements`.
+    /// Notes in `state` the commits that have files without a label.
     fn label_all_files(
         &self,
         repository: &Repository,
-        state: &DiskState,
+        state: &mut DiskState,
         movements: &[Movement],
         moves: &ProvenMoves,
     ) -> Result<Option<GitLabels>> {
@@ -214,12 +205,27 @@ impl Capture {
         };
         for change in repository.list_repository_changes([old, &state.new_git]) {
             let inner = &change.repository;
+            let inner_movements = (inner.is_submodule())
+                .then(|| inner.list_movements(change.old, change.new))
+                .transpose()?;
+            let movements = inner_movements.as_deref().unwrap_or(movements);
+            let labels = self.label_files(&change, state, movements, moves)?;
+            if let Some(labels) = labels
+                .as_ref()
+                .filter(|labels| !labels.unlabelled_paths.is_empty())
+                && (movements.iter()).any(|movement| movement.kind == MovementKind::Commit)
+            {
+                let commits = (movements.iter()).flat_map(|movement| &movement.new_commits);
+                let unscanned = UnscannedCommits {
+                    commits: commits.chain(&change.new.head).cloned().collect(),
+                    paths: labels.unlabelled_paths.clone(),
+                };
+                (state.unscanned_commits).insert(inner.get_submodule_path().to_owned(), unscanned);
+            }
             if !inner.is_submodule() {
-                all_labels = self.label_files(&change, state, movements, moves)?;
+                all_labels = labels;
                 continue;
             }
-            let movements = inner.list_movements(change.old, change.new)?;
-            let labels = self.label_files(&change, state, &movements, moves)?;
             for (path, blob) in labels.into_iter().flat_map(|labels| labels.blobs) {
                 let labels = all_labels.get_or_insert_default();
                 labels.blobs.insert(inner.add_prefix(&path), blob);
@@ -269,21 +275,23 @@ impl Capture {
             && repository.has_run_since(ScanTime::load(&self.layout)?))
     }
 
-    /// Lists the removals of `state` that git's index lacks, if a failed git command may have made them.
-    fn list_unstaged_removals(
+    /// Returns the removals of `state` that git's index lacks, if a failed git command may have made any.
+    fn find_unstaged_removals(
         &self,
         repository: &Repository,
         state: &DiskState,
-    ) -> Result<BTreeSet<String>> {
-        if !self.has_possible_git_removal(repository, state)? {
-            return Ok(BTreeSet::new());
-        }
-        let staged_blobs = state.new_git.staged_blobs.as_ref();
-        let is_staged =
-            |path: &String| staged_blobs.and_then(|blobs| blobs.get(path)) == Some(&None);
-        let removals = (state.changes.iter())
-            .filter(|change| change.content.is_none() && !is_staged(&change.path));
-        Ok(removals.map(|change| change.path.clone()).collect())
+    ) -> Result<Option<UnstagedRemovals>> {
+        let (Some(head), true) = (
+            state.new_git.head.clone(),
+            self.has_possible_git_removal(repository, state)?,
+        ) else {
+            return Ok(None);
+        };
+        let removals = (state.changes.iter()).filter(|change| change.content.is_none());
+        let entries = repository
+            .list_index_entries(&removals.map(|change| change.path.as_str()).collect())?;
+        let paths = BTreeSet::from_iter(entries.into_iter().map(|entry| entry.path));
+        Ok((!paths.is_empty()).then_some(UnstagedRemovals { head, paths }))
     }
 
     /// Lists the changes that git can have made. It never moves a file or writes into one.

@@ -13,6 +13,7 @@ use crate::diff::{Replacement, decode_disk_text, diff_text, is_word_character, m
 use crate::disk::content::FileContent;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
+use crate::record::Timeouts;
 use crate::worktree::Worktree;
 
 /// A change that makes a buffer equal to the disk is a reload, unless a save is reported this soon.
@@ -51,6 +52,8 @@ pub struct EditorBuffer {
     was_absent: bool,
     reload_time: Option<Instant>,
     evidence_path: Option<PathBuf>,
+    /// The directory in whose spool the last save waits, with its evidence, for the end of an agent's edit call.
+    spooled_save: Option<Layout>,
 }
 
 fn has_same_lines(disk_text: &str, buffer_text: &str) -> bool {
@@ -78,6 +81,7 @@ impl EditorBuffer {
             was_absent: false,
             reload_time: None,
             evidence_path: None,
+            spooled_save: None,
         };
         buffer.mark_saved();
         buffer.was_absent = !path.exists();
@@ -366,13 +370,32 @@ impl EditorBuffer {
             self.mark_saved();
         }
         self.append_saved_line_ending();
-        let result = self.write_evidence(true).and_then(|layout| match layout {
-            Some(layout) => Worktree::open(layout)?.record_changes().map(drop),
-            None => Ok(()),
+        let result = self.write_evidence(true).and_then(|layout| {
+            let Some(mut worktree) = layout.map(Worktree::open).transpose()? else {
+                return Ok(None);
+            };
+            worktree.record_settled_changes()?;
+            let is_waiting = !worktree.list_spooled_paths()?.is_empty();
+            Ok(is_waiting.then(|| worktree.get_layout().clone()))
         });
+        let spooled_save = result.as_ref().ok().and_then(Option::clone);
+        let evidence_path = self.evidence_path.take_if(|_| spooled_save.is_some());
         self.mark_saved();
+        (self.spooled_save, self.evidence_path) = (spooled_save, evidence_path);
         self.is_saved_text_scanned = result.is_ok();
-        result
+        result.map(drop)
+    }
+
+    /// Call this before the evidence of the last save is replaced or removed.
+    fn record_spooled_save(&mut self) -> Result<()> {
+        if let Some(layout) = self.spooled_save.take() {
+            let mut worktree = Worktree::open(layout)?;
+            let path = worktree.get_layout().get_thread_path(&self.path)?;
+            if worktree.list_spooled_paths()?.contains(&path) {
+                worktree.drain_spool(Timeouts::NONE)?;
+            }
+        }
+        Ok(())
     }
 
     fn mark_saved(&mut self) {
@@ -391,6 +414,7 @@ impl EditorBuffer {
 
     /// Returns `None` if the file is not in a working directory.
     fn write_evidence(&mut self, is_saved: bool) -> Result<Option<Layout>> {
+        self.record_spooled_save()?;
         let directory = self.path.ancestors().find(|path| path.is_dir());
         let layout = match Layout::discover(directory.unwrap_or(&self.path)) {
             Err(Error::NotInitialized(_)) => return Ok(None),
@@ -410,6 +434,8 @@ impl EditorBuffer {
     }
 
     fn remove_evidence(&mut self) {
+        // After a failure the spool keeps the save, which then only lacks its proof.
+        self.record_spooled_save().ok();
         if let Some(path) = self.evidence_path.take() {
             fs::remove_file(path).ok();
         }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cdg_delta::FileMode;
 use serde::{Deserialize, Serialize};
 
+use super::failed_checkouts::UnstagedRemovals;
 use super::{Repository, TreeEntry, split_fields};
 use crate::disk::content::{FileContent, decode_mode, encode_mode};
 use crate::error::Result;
@@ -57,12 +58,15 @@ pub struct GitBaseline {
     /// The changed files that have kept their inode. Git never writes into a file.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unreplaced_paths: BTreeSet<String>,
-    /// The removed files that git's index still has, if git has run since the previous scan.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub unstaged_removals: BTreeSet<String>,
+    /// `None` unless git has run since the previous scan.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unstaged_removals: Option<UnstagedRemovals>,
     /// `None` unless `git commit` has run since the previous scan.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unscanned_commits: Option<UnscannedCommits>,
+    /// The same for each submodule, by its path. Their paths are relative to it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub submodule_commits: BTreeMap<String, UnscannedCommits>,
 }
 
 /// The commits that a scan has found together with changed files.

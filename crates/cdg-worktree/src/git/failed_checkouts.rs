@@ -6,7 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use super::baseline::GitBaseline;
+use serde::{Deserialize, Serialize};
+
 use super::history::is_null_object;
 use super::{Repository, Settings};
 use crate::error::Result;
@@ -14,17 +15,23 @@ use crate::error::Result;
 /// Only the references with the latest commits count as targets, because each costs a diff.
 const MAX_TARGET_COUNT_OPTION: &str = "--count=20";
 
+/// The files that a scan has found removed, and that git's index still has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnstagedRemovals {
+    /// `HEAD` at that scan.
+    pub head: String,
+    pub paths: BTreeSet<String>,
+}
+
 impl Repository {
-    /// Lists those of [`GitBaseline::unstaged_removals`] that the start of a checkout of a reference explains.
+    /// Lists the paths of `unstaged` that the start of a checkout of a reference explains.
     pub fn list_checkout_removals(
         &self,
-        baseline: &GitBaseline,
+        unstaged: &UnstagedRemovals,
         settings: &Settings,
     ) -> Result<BTreeSet<String>> {
-        let (removals, mut paths) = (&baseline.unstaged_removals, BTreeSet::new());
-        let Some(head) = baseline.commit.as_deref() else {
-            return Ok(paths);
-        };
+        let (head, removals, mut paths) =
+            (unstaged.head.as_str(), &unstaged.paths, BTreeSet::new());
         // The commit may have been garbage collected.
         if self.resolve_commit(head)?.is_none() {
             return Ok(paths);

@@ -33,6 +33,7 @@ pub(crate) use baseline::{
 };
 pub(crate) use conversion::{Conversion, ConversionReport};
 pub(crate) use export::CommitBuilder;
+pub(crate) use failed_checkouts::UnstagedRemovals;
 pub(crate) use history::{Movement, MovementKind};
 pub(crate) use labels::{DiskFile, GitLabels};
 pub(crate) use objects::{TreeEntry, compute_object_id};

@@ -76,6 +76,27 @@ impl Repository {
         Ok(entries)
     }
 
+    /// Returns the path of an open submodule whose `HEAD` is not the commit that its parent's `HEAD` names.
+    pub(crate) fn find_outdated_submodule(&self) -> Result<Option<String>> {
+        let submodules = self.open_submodules()?;
+        let groups = self.group_by_repository(submodules.clone(), submodules, |submodule| {
+            &submodule.submodule_path
+        });
+        for (parent, submodules) in groups {
+            for submodule in submodules {
+                let path = parent
+                    .strip_prefix(&submodule.submodule_path)
+                    .unwrap_or_default();
+                let expected =
+                    parent.query(&["rev-parse", "--quiet", "--verify", &format!("HEAD:{path}")])?;
+                if expected.is_some() && expected != submodule.resolve_commit("HEAD")? {
+                    return Ok(Some(submodule.submodule_path));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     fn list_own_tree(&self, commit: &str, paths: &[&str]) -> Result<Vec<TreeEntry>> {
         let mut arguments = vec!["ls-tree", "-r", "-z", commit, "--"];
         if paths.len() <= MAX_PATH_ARGUMENT_COUNT {

@@ -3,14 +3,14 @@
 //! `git commit` deletes all that `git merge --squash` or `git cherry-pick -n` leaves in the git
 //! directory. If the result has no label, it cannot be told from typing the same lines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::UNIX_EPOCH;
 
 use cdg_delta::FileMode;
 use cdg_diff::{diff_text_lines, hash_line, is_word_character};
 use rustc_hash::FxHashSet;
 
-use super::baseline::UnscannedCommits;
+use super::baseline::{GitBaseline, UnscannedCommits};
 use super::history::{MAX_RECENT_COMMITS_OPTION, is_null_object};
 use super::{Repository, TreeEntry};
 use crate::error::Result;
@@ -49,10 +49,10 @@ impl ChangedLines {
     }
 }
 
-/// What the commits that `HEAD` lacks have changed.
+/// What the commits that one repository's `HEAD` lacks have changed.
 #[derive(Default)]
 pub struct UnmergedLines {
-    /// For each of [`UnscannedCommits::paths`].
+    /// For each of [`UnscannedCommits::paths`], by its path in the outermost repository.
     by_path: BTreeMap<String, ChangedLines>,
     /// Those of the files that the disk lacks. A merge follows their renames.
     absent_files: ChangedLines,
@@ -68,7 +68,30 @@ impl UnmergedLines {
 }
 
 impl Repository {
-    pub fn read_unmerged_lines(&self, unscanned: &UnscannedCommits) -> Result<UnmergedLines> {
+    /// Returns an item for this repository and for each submodule in which git may have committed a merge of one of `paths`.
+    pub fn list_unmerged_lines(
+        &self,
+        baseline: &GitBaseline,
+        paths: &BTreeSet<String>,
+    ) -> Result<Vec<UnmergedLines>> {
+        let mut repositories = Vec::from_iter(
+            (baseline.unscanned_commits.iter()).map(|commits| (self.clone(), commits)),
+        );
+        if !baseline.submodule_commits.is_empty() {
+            repositories.extend(self.open_submodules()?.into_iter().filter_map(|submodule| {
+                let commits = baseline.submodule_commits.get(&submodule.submodule_path)?;
+                Some((submodule, commits))
+            }));
+        }
+        repositories.retain(|(repository, commits)| {
+            (commits.paths.iter()).any(|path| paths.contains(&repository.add_prefix(path)))
+        });
+        (repositories.into_iter())
+            .map(|(repository, commits)| repository.read_unmerged_lines(commits))
+            .collect()
+    }
+
+    fn read_unmerged_lines(&self, unscanned: &UnscannedCommits) -> Result<UnmergedLines> {
         let mut revisions = self.list_loose_commits(UNIX_EPOCH)?;
         revisions.extend(
             unscanned
@@ -91,10 +114,10 @@ impl Repository {
             unscanned
                 .paths
                 .iter()
-                .map(|path| (path.clone(), ChangedLines::default())),
+                .map(|path| (self.add_prefix(path), ChangedLines::default())),
         );
         for (path, mut changes) in self.list_commit_changes(&commits, &[])? {
-            let target = match lines.by_path.get_mut(&path) {
+            let target = match lines.by_path.get_mut(&self.add_prefix(&path)) {
                 Some(target) => target,
                 None if self.has_file(&path) => continue,
                 None => {

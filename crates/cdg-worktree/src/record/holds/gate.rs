@@ -141,8 +141,8 @@ struct GateContext<'a> {
     saved_files: BTreeMap<&'a str, &'a FileContent>,
     /// Empty until [`Recorder::load_git_evidence`] has run.
     baseline_files: BTreeMap<String, BaselineFile>,
-    /// `None` until then, and unless git may have committed a merge.
-    unmerged_lines: Option<UnmergedLines>,
+    /// Empty until then, and unless git may have committed a merge.
+    unmerged_lines: Vec<UnmergedLines>,
     /// The removals that a failed git command may have made. Empty until then.
     checkout_removals: BTreeSet<String>,
     /// For each new path, the deltas by which files have left it.
@@ -255,15 +255,13 @@ impl Recorder<'_> {
         let (cache, database) = (&mut self.committed_files, self.capture.get_database());
         context.baseline_files = repository
             .read_baseline_files(baseline, &paths, cache, || database.list_spooled_paths())?;
-        if !baseline.unstaged_removals.is_disjoint(&paths) {
-            context.checkout_removals =
-                repository.list_checkout_removals(baseline, &self.capture.get_settings()?)?;
-        }
-        if let Some(unscanned) = &baseline.unscanned_commits
-            && !unscanned.paths.is_disjoint(&paths)
+        if let Some(unstaged) = &baseline.unstaged_removals
+            && !unstaged.paths.is_disjoint(&paths)
         {
-            context.unmerged_lines = Some(repository.read_unmerged_lines(unscanned)?);
+            context.checkout_removals =
+                repository.list_checkout_removals(unstaged, &self.capture.get_settings()?)?;
         }
+        context.unmerged_lines = repository.list_unmerged_lines(baseline, &paths)?;
         Ok(true)
     }
 
@@ -294,7 +292,7 @@ impl Recorder<'_> {
             base,
             facts,
             baseline_files: BTreeMap::new(),
-            unmerged_lines: None,
+            unmerged_lines: Vec::new(),
             checkout_removals: BTreeSet::new(),
             vacating_deltas,
         })
@@ -414,11 +412,10 @@ impl Recorder<'_> {
         {
             return Ok(Decision::hold_all(update, Reason::PossibleCheckout));
         }
-        if let Some(lines) = context
-            .unmerged_lines
-            .as_ref()
-            .filter(|_| !candidate.is_proven)
-            && (update.list_paths()).any(|path| lines.shares_line(path, update.get_texts().into()))
+        if !candidate.is_proven
+            && context.unmerged_lines.iter().any(|lines| {
+                (update.list_paths()).any(|path| lines.shares_line(path, update.get_texts().into()))
+            })
         {
             return Ok(Decision::hold_all(update, Reason::PossibleMerge));
         }

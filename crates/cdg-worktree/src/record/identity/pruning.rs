@@ -6,6 +6,7 @@
 use cdg_client::Batch;
 use serde::{Deserialize, Serialize};
 
+use crate::capture::Capture;
 use crate::error::Result;
 use crate::record::Recorder;
 use crate::record::provenance::DeltaLists;
@@ -18,6 +19,14 @@ struct PrunedState {
     state: RecorderState,
     /// The store's metadata that lists the deltas which the directory has recorded or requested.
     recorded_entries: Vec<(String, Vec<u8>)>,
+}
+
+impl Capture {
+    /// Lists the quarantined paths of a directory whose thread was pruned. Returns `None` for any other.
+    pub(crate) fn list_pruned_quarantine(&self) -> Result<Option<Vec<String>>> {
+        let pruned: Option<PrunedState> = self.get_database().get_value(PRUNED_STATE_KEY)?;
+        Ok(pruned.map(|pruned| pruned.state.quarantine.list_paths()))
+    }
 }
 
 impl Recorder<'_> {
