@@ -2,12 +2,15 @@
 
 The replica is a repository that has started its next thread. The operator first tries to delete the
 thread, as the guide of release 0.4 said. The control omits that. The replica's sync must keep the
-thread, and restore it on the cluster.
+thread, and restore it on the cluster. In `damaged`, a bit of the object flips instead.
 """
 
 # /// cases
 # default = { duration_s = 12 }
+# damaged = { duration_s = 20 }
 # ///
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison, wait_until
 from support.directories import create_repository, start_cluster
@@ -32,8 +35,12 @@ def compute_results():
 
     write_archive_settings(cluster, storage.format_settings("archive"))
     assert wait_until(lambda: sum_metric(cluster, "cdg_archive_objects") == 1)
-    storage.buckets["archive"].clear()
+    key, content = storage.buckets["archive"].popitem()
+    if "damaged" in sys.argv:
+        storage.buckets["archive"][key] = content[:-1] + bytes([content[-1] ^ 1])
     restart_cluster(cluster)
+    if "damaged" in sys.argv:  # Only a read finds the damage.
+        assert isinstance(cluster.read_messages("shop/first"), RpcError)
     assert wait_until(lambda: sum_metric(cluster, "cdg_archive_missing_objects") == 1)
     if not IS_CONTROL:
         cluster.run_command("threads", "delete", "shop/first", "--yes", check=False)
