@@ -33,6 +33,8 @@ pub enum Error {
     RunningRemoval(PathBuf),
     #[error("the thread's changes to {} conflict with commit {commit:.12}; merge that commit in a checkout of the thread first", paths.join(", "))]
     ExportConflict { commit: String, paths: Vec<String> },
+    #[error("the revision has unresolved conflicts in {}; `cdg conflicts` lists them, and `cdg resolve PATH` accepts a file as it is on disk", .0.join(", "))]
+    UnresolvedConflicts(Vec<String>),
     #[error(
         "commit {0:.12} has exported later changes of the thread to that branch; export this revision to a branch without it"
     )]

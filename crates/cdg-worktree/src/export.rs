@@ -66,6 +66,11 @@ pub fn export_commit(
         let reason = "release 0.1 recorded it without its filter; run `cdg sync` first".to_owned();
         return Err(Error::Conversion { path, reason });
     }
+    let conflicted_paths = (worktree.get_document()).list_conflicted_paths(version, |_| true)?;
+    if !conflicted_paths.is_empty() {
+        let paths = conflicted_paths.iter().map(ToString::to_string).collect();
+        return Err(Error::UnresolvedConflicts(paths));
+    }
     let tip = repository.resolve_commit(&format!("refs/heads/{branch}"))?;
     let parent = tip.clone().or(repository.resolve_commit("HEAD")?);
     let (document, target) = (worktree.get_document(), parent.as_deref());

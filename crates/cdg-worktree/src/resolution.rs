@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cdg_core::{Conflict, Unit};
 use cdg_graph::Frontier;
 
 use crate::error::Result;
 use crate::record::ACCEPTED_BRANCH_PREFIX;
 use crate::state_files::generate_id;
 use crate::worktree::Worktree;
-use cdg_client::holds::{Hold, close_hold, list_holds};
+use cdg_client::holds::{Hold, close_hold, list_changed_paths, list_holds};
 
 impl Worktree {
     /// Lists the open holds of all directories for this directory's branch.
@@ -32,14 +33,51 @@ impl Worktree {
 
     /// Returns the revision `WORKTREE`: the head with this directory's open holds.
     pub fn get_worktree_version(&mut self) -> Result<Frontier> {
-        let mut tips = self.get_head()?.to_vec();
-        let own_branches = self.list_own_held_branches()?;
-        for hold in self.list_holds()? {
-            if own_branches.contains(&hold.branch) {
-                tips.extend(hold.tip.iter());
+        let head = self.get_head()?;
+        self.add_own_holds(&head)
+    }
+
+    /// Returns `version` of this directory's branch with the directory's open holds.
+    pub fn add_own_holds(&mut self, version: &Frontier) -> Result<Frontier> {
+        let (state, branch) = (self.load_state()?, self.get_branch().to_owned());
+        if state.holds.is_empty() {
+            return Ok(version.clone());
+        }
+        state.add_open_holds(self.replica.read()?, &branch, version)
+    }
+
+    /// Extends `conflicts`, which a merge at `target` has added to its result `merged`, by those with this
+    /// directory's holds. Returns the version to which their offsets then refer.
+    pub fn add_held_conflicts(
+        &mut self,
+        target: &Frontier,
+        merged: &Frontier,
+        conflicts: &mut Vec<Conflict>,
+    ) -> Result<Frontier> {
+        let shown = self.add_own_holds(merged)?;
+        if shown == *merged {
+            return Ok(shown);
+        }
+        let (holds, document) = (self.load_state()?.holds, self.get_document());
+        let held_paths = list_changed_paths(document, merged, &shown)?;
+        let is_held = |path: &str| held_paths.contains(path);
+        conflicts.retain(|conflict| !is_held(&conflict.path));
+        let merged_paths = list_changed_paths(document, target, merged)?;
+        let mut earlier = target.to_vec();
+        for hold in holds {
+            // The checkout may have written the hold again, after the merge.
+            if !document.contains_version(&hold.tip, merged)? {
+                earlier.extend(hold.tip.iter());
             }
         }
-        Ok(self.get_document().get_graph().reduce_frontier(&tips))
+        for conflict in document.select_conflicts(&shown, is_held, 0, None, Unit::Scalar)? {
+            if (conflict.offset.is_none() || merged_paths.contains(&*conflict.path))
+                && !document.contains_version(&earlier, &conflict.deltas)?
+            {
+                conflicts.push(conflict);
+            }
+        }
+        Ok(shown)
     }
 
     /// Merges `holds` into the branch. The result reaches the disk at [`Self::update_files`].

@@ -520,7 +520,8 @@ impl Worktree {
 
     pub fn list_conflicted_paths(&mut self) -> Result<Vec<String>> {
         let head = self.get_recorded_head()?;
-        let paths = self.get_document().list_conflicted_paths(&head, |_| true)?;
+        let version = self.add_own_holds(&head)?;
+        let paths = (self.get_document()).list_conflicted_paths(&version, |_| true)?;
         Ok(paths.iter().map(ToString::to_string).collect())
     }
 

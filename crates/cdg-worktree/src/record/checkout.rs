@@ -299,24 +299,28 @@ impl Recorder<'_> {
             }
             index.save()
         })?;
-        if !self.state.base.is_empty() {
+        let is_first_checkout = self.state.base.is_empty();
+        self.adopt_checkout_result()?;
+        if !is_first_checkout {
             report.conflicted_paths =
                 self.list_conflicted_paths(&checkout.target, &report.updated_paths)?;
         }
-        self.adopt_checkout_result()?;
         self.collect_displaced_files(BatchFilter::Expired)?;
         self.remove_unneeded_digests()?;
         Ok(report)
     }
 
+    /// Lists those of `paths` that have a conflict in `target`, or between it and a hold.
     pub(super) fn list_conflicted_paths(
         &mut self,
-        version: &Frontier,
+        target: &Frontier,
         paths: &[String],
     ) -> Result<Vec<String>> {
         let selected = BTreeSet::from_iter(paths.iter().map(String::as_str));
+        let branch = self.replica.get_branch().to_owned();
         let document = self.replica.get_document();
-        let paths = document.list_conflicted_paths(version, |path| selected.contains(path))?;
+        let version = self.state.add_open_holds(document, &branch, target)?;
+        let paths = document.list_conflicted_paths(&version, |path| selected.contains(path))?;
         Ok(paths.iter().map(ToString::to_string).collect())
     }
 

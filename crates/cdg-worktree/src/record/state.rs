@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cdg_client::holds::{is_closed, parse_held_branch};
 use cdg_client::{Batch, Store};
 use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
@@ -212,6 +213,28 @@ impl RecorderState {
     pub fn get_shown_version(&self, path: &str) -> Frontier {
         let holds = self.holds.iter().filter(|hold| hold.paths.contains(path));
         add_tips(self.get_base(path), holds)
+    }
+
+    /// Returns `version` of `branch` with this directory's open holds. That is what a checkout of `version`
+    /// writes, so every question about the files on disk is asked of it.
+    pub fn add_open_holds(
+        &self,
+        document: &mut cdg_client::Document,
+        branch: &str,
+        version: &Frontier,
+    ) -> Result<Frontier> {
+        let mut tips = version.to_vec();
+        for hold in &self.holds {
+            if parse_held_branch(&hold.branch, branch).is_some()
+                && !is_closed(document, &hold.branch)?
+            {
+                tips.extend(document.get_head(&hold.branch)?.iter());
+            }
+        }
+        Ok(match tips.len() == version.len() {
+            true => version.clone(),
+            false => document.get_graph().reduce_frontier(&tips),
+        })
     }
 
     /// Returns the version of the branch that the file at `path` shows, without held changes.

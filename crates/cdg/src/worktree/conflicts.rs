@@ -96,18 +96,18 @@ pub fn run_conflicts(arguments: ConflictsArguments) -> Result<()> {
     if arguments.markers {
         write_markers(&mut worktree, &arguments.paths)?;
     }
-    let (filter, head) = (
+    let (filter, version) = (
         PathFilter::new(&worktree, &arguments.paths)?,
-        worktree.get_head()?,
+        worktree.get_worktree_version()?,
     );
     let conflicts = worktree.get_document().select_conflicts(
-        &head,
+        &version,
         |path| filter.matches_path(path),
         arguments.skip,
         arguments.max_count,
         Unit::Scalar,
     )?;
-    let report = describe_conflicts(&mut worktree, &head, &conflicts)?;
+    let report = describe_conflicts(&mut worktree, &version, &conflicts)?;
     let holds = filter_holds(&mut worktree, &filter)?;
     let holds = add_patches(&mut worktree, holds)?;
     let output = ConflictsOutput { report, holds };
@@ -119,10 +119,11 @@ pub fn run_conflicts(arguments: ConflictsArguments) -> Result<()> {
 
 pub fn write_markers(worktree: &mut Worktree, paths: &[PathBuf]) -> Result<()> {
     worktree.update_files()?;
-    let (filter, head) = (PathFilter::new(worktree, paths)?, worktree.get_head()?);
+    let filter = PathFilter::new(worktree, paths)?;
+    let version = worktree.get_worktree_version()?;
     let is_selected = |path: &str| filter.matches_path(path);
     let conflicts = (worktree.get_document())
-        .select_conflicts(&head, is_selected, 0, None, Unit::Scalar)?
+        .select_conflicts(&version, is_selected, 0, None, Unit::Scalar)?
         .into_iter();
     let overlaps = conflicts.filter(|conflict| conflict.offset.is_some());
     let paths = Vec::from_iter(BTreeSet::from_iter(
@@ -173,15 +174,18 @@ pub fn run_resolve(arguments: ResolveArguments) -> Result<()> {
             worktree.restore_files(source, &held_paths)?;
         }
     }
-    // An accepted hold can cause a conflict in another file, which stays open.
-    let (head, mut remaining) = list_conflicted_paths(&mut worktree, &filter)?;
-    remaining.retain(|path| holds.is_empty() || paths.contains(path));
+    // An accepted hold can bring a conflict to the branch, which stays open.
+    let (head, remaining) = list_conflicted_paths(&mut worktree, &filter)?;
+    let (remaining, mut open_paths): (Vec<_>, Vec<_>) =
+        (remaining.into_iter()).partition(|path| holds.is_empty() || paths.contains(path));
     worktree.write_at(Some(&head), |transaction| {
         Ok(remaining
             .iter()
             .try_for_each(|path| transaction.resolve_conflicts(path))?)
     })?;
-    let report = worktree.update_files()?;
+    let mut report = worktree.update_files()?;
+    open_paths.retain(|path| !report.conflicted_paths.contains(path));
+    report.conflicted_paths.append(&mut open_paths);
     let open_holds = filter_holds(&mut worktree, &filter)?;
     let (key, verb) = match source {
         Some(_) => ("dropped_holds", "Dropped"),

@@ -62,20 +62,19 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
     paths.extend(overlaid_paths.into_iter().map(Arc::from));
     unmerged_branches.retain(|name| all_unmerged_branches.contains(name));
     let (conflicts, merged, report) = if arguments.dry_run {
-        (
-            document.list_merge_conflicts_with_git(
-                &target,
-                &source,
-                &git_bases,
-                None,
-                Unit::Scalar,
-            )?,
-            merged,
+        let shown = worktree.add_own_holds(&target)?;
+        let conflicts = (worktree.get_document()).list_merge_conflicts_with_git(
+            &shown,
+            &source,
+            &git_bases,
             None,
-        )
+            Unit::Scalar,
+        )?;
+        (conflicts, worktree.add_own_holds(&merged)?, None)
     } else {
-        let (conflicts, merged) = worktree.merge_branch(&branch, &git_bases)?;
+        let (mut conflicts, merged) = worktree.merge_branch(&branch, &git_bases)?;
         let mut report = worktree.update_files()?;
+        let merged = worktree.add_held_conflicts(&target, &merged, &mut conflicts)?;
         // The conflicts are printed in full.
         report
             .conflicted_paths
