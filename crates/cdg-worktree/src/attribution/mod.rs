@@ -9,6 +9,7 @@
 //! | Anything else. The author is the directory's user only if there is no candidate. | Unknown |
 
 mod candidate;
+mod markers;
 mod proofs;
 mod statement;
 
@@ -17,6 +18,7 @@ use std::cell::LazyCell;
 use cdg_delta::Certainty;
 use rustc_hash::FxHashSet;
 
+use crate::capture::markers::MarkedFiles;
 use crate::cause::Cause;
 use crate::diff::{
     Replacement, diff_text, is_word_character, list_line_ranges, list_words, mentions_name,
@@ -26,6 +28,7 @@ use crate::file_update::{FileUpdate, Hunk};
 use crate::hooks::event::{PatchAction, StatedEdit};
 use crate::hooks::masking::mask_credentials;
 pub use candidate::{Candidate, Completion, Execution};
+use markers::remove_edit_markers;
 use proofs::Replay;
 pub use statement::count_edit_texts;
 use statement::{IndexedText, Statement, diff_targets};
@@ -38,6 +41,8 @@ pub struct Attribution {
     pub ambiguous: Cause,
     /// The time of the changes' deltas, if it is not that of their scan.
     pub write_time_ms: Option<u64>,
+    /// The files in which the candidates may have edited conflict markers.
+    pub marked_files: MarkedFiles,
 }
 
 /// What one candidate says about one file.
@@ -70,6 +75,7 @@ impl Attribution {
             unexplained: cause.clone(),
             ambiguous: cause,
             write_time_ms: None,
+            marked_files: MarkedFiles::default(),
         }
     }
 
@@ -120,20 +126,21 @@ impl Attribution {
         for update in updates {
             let (old, new) = update.get_texts();
             let texts = LazyCell::new(|| (IndexedText::new(old), IndexedText::new(new)));
+            let has_path = |path: &String| update.list_paths().any(|changed| changed == path);
+            let marked = (update.list_paths()).find_map(|path| self.marked_files.0.get(path));
+            let edit_lists = Vec::from_iter(self.candidates.iter().map(|candidate| {
+                let edits = candidate.input.edits.iter();
+                let edits = Vec::from_iter(edits.filter(|edit| has_path(&edit.path)));
+                let unmarked = marked.and_then(|file| remove_edit_markers(&file.text, &edits, old));
+                (edits, unmarked)
+            }));
             let calls = self
                 .candidates
                 .iter()
                 .zip(&inputs)
-                .filter_map(|(candidate, words)| {
-                    let has_path =
-                        |path: &String| update.list_paths().any(|changed| changed == path);
-                    let edits = Vec::from_iter(
-                        candidate
-                            .input
-                            .edits
-                            .iter()
-                            .filter(|edit| has_path(&edit.path)),
-                    );
+                .zip(&edit_lists)
+                .filter_map(|((candidate, words), (edits, unmarked))| {
+                    let edits = (unmarked.as_ref()).map_or_else(|| edits.clone(), Vec::from_iter);
                     let is_named = candidate.paths.iter().any(has_path);
                     let is_mentioned = || {
                         update

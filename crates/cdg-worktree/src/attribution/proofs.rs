@@ -48,7 +48,7 @@ fn normalize_character(character: char) -> Option<char> {
 }
 
 /// An edit that has succeeded has replaced every occurrence: the tool refuses an ambiguous one.
-fn apply_edits(edits: &[&StatedEdit], old: &str, is_normalized: bool) -> Option<String> {
+pub(super) fn apply_edits(edits: &[&StatedEdit], old: &str, is_normalized: bool) -> Option<String> {
     let convert = |text| match is_normalized {
         true => Cow::from(normalize_text(text)),
         false => Cow::from(text),

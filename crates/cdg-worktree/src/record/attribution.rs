@@ -62,6 +62,7 @@ impl Recorder<'_> {
         Attribution {
             candidates: Vec::new(),
             write_time_ms: None,
+            marked_files: Default::default(),
             unexplained: create_cause(user, "by no recorded tool call"),
             ambiguous: create_cause(UNKNOWN_AUTHOR, "possibly by a tool call"),
         }
@@ -85,6 +86,7 @@ impl Recorder<'_> {
         candidates.retain(|candidate| !foreign_messages.contains(&candidate.message));
         Ok(Attribution {
             candidates,
+            marked_files: self.capture.load_marked_files()?,
             ..self.create_attribution(entry.time_ms)
         })
     }
