@@ -173,12 +173,13 @@ fn format_import_text(commit: &str) -> String {
 
 /// Returns the cause of a change by git that is held entirely. The branch gets no record of it.
 pub(super) fn create_git_cause(record: &GitRecord) -> Cause {
-    let external_id = format!("held:{}", record.commit);
-    Cause::create_exact(
-        IMPORT_AUTHOR,
-        &format_import_text(&record.commit),
-        &external_id,
-    )
+    create_commit_cause(&record.commit, "held")
+}
+
+/// Returns the cause of text from `commit` that has no git record. `kind` is part of its external ID.
+pub(super) fn create_commit_cause(commit: &str, kind: &str) -> Cause {
+    let external_id = format!("{kind}:{commit}");
+    Cause::create_exact(IMPORT_AUTHOR, &format_import_text(commit), &external_id)
 }
 
 /// Writes `record`, which precedes the changes that it describes. Returns their cause.

@@ -87,6 +87,7 @@ impl Recorder<'_> {
         time_ms: u64,
     ) -> Result<bool> {
         self.adopt_accepted_holds()?;
+        self.adopt_unimported_files(&changes)?;
         // Before the grouping, because the two halves of a move can have different bases.
         let is_git = matches!(origin, Origin::Git(..));
         let changes = self.mask_quarantined_text(changes, origin.get_moves(), is_git)?;

@@ -41,6 +41,7 @@ mod sessions;
 pub mod state;
 mod stored_links;
 mod tracked_paths;
+mod unimported_files;
 mod unscanned_edits;
 mod untracked_files;
 
@@ -253,6 +254,7 @@ impl<'a> Recorder<'a> {
                 for path in self.select_bases(&changes, moves)? {
                     old_blobs.remove(path);
                 }
+                self.record_unimported_files(&changes, &old_blobs, moves, entry.time_ms)?;
                 self.record_untracked_files(&changes, &attribution, entry.time_ms)?;
                 let paths = changes.iter().map(|change| &change.path);
                 let is_proven = |path: &&String| {
