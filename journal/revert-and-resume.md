@@ -34,6 +34,23 @@ earlier equal write after each step. It also showed that the hold after a revert
 
 A revert of 600 hunks in a file of 10,000 lines takes 0.05 s of CPU, and of 6,000 in 100,000 lines 1.0 s.
 
+### Which edits these files have
+
+Seven reports had one cause: the revert read its edits at a version that was not the disk's. In its own thread that was the head, which lacks holds and
+what git has merged. In another thread it was the union of all branches, which has discarded work. Only the chosen options were built.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What about holds? | Refusing every held file blocks unrelated lines. Accepting the hold first publishes what nobody has reviewed. | Plan for the disk and for the head. The results must differ by exactly the text of the holds that stay, so the result is checked, not only the plan. |
+| Has git brought an edit from another branch? | Equal content: another prompt may have made the same edit. Git's ancestry: a squash has none. | The origins of git's writes on this branch give a version, and the edits in it have arrived. A later edit that inserts nothing has no origin. It is undone only if this branch had what it removes, and nobody else has removed that. |
+| Which branch of an earlier thread was committed? | The prompt's own: a feature branch or a subagent's may be the merged one. | For each file, the one with the smallest diff to the current file. A tie goes to the prompt's branch. |
+| Whose are the lines that a hook sets aside and applies again? | The origin always decides: a call that restores deleted text could then not be reverted. | The first writer's, if git made the previous write and no edit call states them. |
+
+What remains a guess: if the current thread itself repeats a pure deletion that an earlier thread made only on a discarded branch, that branch is the closest.
+A removed file still costs a search of all files if it is another thread's, or if git ran during its prompt.
+
+A revert of one line in each of 3,000 files takes 0.56 s of CPU in a dev build, and took 5 to 16 s in a release build.
+
 ## Resume
 
 | Option | Why it was or was not chosen |

@@ -1,13 +1,11 @@
 # `cdg revert` does not say that it cannot restore a file that its prompt overwrote
-- Status: open
+- Status: fixed
 - Kind: wrong answers
-- Known issue: `cdg revert` does not say that it cannot restore a file that its prompt overwrote
 - Scripts: `revert_omits_unrecorded_file`
 - Finder: a model that tested checkouts
 - Trigger: `notes.md` is untracked at `cdg init`. One prompt edits a tracked file, and overwrites `notes.md` with `Write`. Revert it. Plain use.
 - Symptom: "Reverted 1 file", status 0, no warning. `notes.md` keeps the agent's text, which blame gives to `untracked`. The same silence follows `rm` or `mv` of such a file. An `Edit` of it is undone correctly.
 - Expected: The earlier text, or a warning that this call is not undone.
-- Cause: `MessageEdits::read` in crates/cdg-worktree/src/revert/mod.rs sees only deltas that the prompt caused, and never compares them with the paths of its calls (read).
-- Elsewhere: Any other path that a call writes and that is not recorded.
-- Fix: None yet.
-- Test: the scenario, an expected failure
+- Cause: The revert read only the deltas that the prompt had caused.
+- Fix: It also reads the prompt's calls, and warns of each ignored file that one has written, and of each file that one names and that the thread has admitted without an edit. The earlier text was private, so it cannot be restored. The `rm` or `mv` of an untracked file leaves no record, and still gets no warning.
+- Test: the scenario

@@ -5,7 +5,7 @@ checkouts.
 """
 
 # /// cases
-# default = { duration_s = 70, failure = 'got .* s for 300 and .* s for 3000' }
+# default = { duration_s = 70 }
 # ///
 
 from support.case import IS_CONTROL, run_check

@@ -4,7 +4,7 @@
 """
 
 # /// cases
-# default = { duration_s = 5, failure = 'got restored: False, status 0' }
+# default = { duration_s = 5 }
 # ///
 
 from support.case import IS_CONTROL, run_check

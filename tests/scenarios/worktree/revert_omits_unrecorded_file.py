@@ -4,7 +4,7 @@ The file is untracked and predates the thread. --control commits it first.
 """
 
 # /// cases
-# default = { duration_s = 5, failure = 'got text .The rate is now 30.*status 0' }
+# default = { duration_s = 5 }
 # ///
 
 from support.case import IS_CONTROL, run_check

@@ -18,7 +18,7 @@ pub(crate) mod proxies;
 mod sed_scripts;
 pub(crate) mod shell_commands;
 pub(crate) mod shell_paths;
-mod tools;
+pub(crate) mod tools;
 pub(crate) mod transcript;
 
 use std::cell::RefCell;

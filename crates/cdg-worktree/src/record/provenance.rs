@@ -227,11 +227,10 @@ impl Recorder<'_> {
     ) -> Result<bool> {
         let (document, layout) = (self.replica.get_document(), self.capture.get_layout());
         let mut provenance = Provenance::load(document, layout, &self.state, version)?;
-        for (&file, paths) in files {
-            for write in document.list_write_log(version, file, paths)? {
-                if provenance.is_received(Some(write.first))? {
-                    return Ok(true);
-                }
+        let files = files.iter().map(|(file, paths)| (*file, &paths[..]));
+        for write in document.list_write_logs(version, files)?.iter().flatten() {
+            if provenance.is_received(Some(write.first))? {
+                return Ok(true);
             }
         }
         Ok(false)

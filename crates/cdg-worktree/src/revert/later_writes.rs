@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use cdg_client::Document;
 use cdg_core::{FileWrite, TextFragment, WriteKind};
-use cdg_delta::Role;
+use cdg_delta::{FileId, Role};
 use cdg_graph::DeltaId;
 
 use super::tracked_text::TrackedText;
-use super::{FileEdit, REVERT_TEXT_PREFIX, TrackedFile, read_file};
+use super::{FileEdit, REVERT_TEXT_PREFIX, read_file};
 use crate::error::Result;
 use crate::git_records::IMPORT_AUTHOR;
 
@@ -43,25 +43,44 @@ pub struct WriteReader<'a> {
     /// The message that is being reverted.
     message: DeltaId,
     /// Whether the edits reach the files through a commit, so that git's writes are their own.
-    is_carried_by_git: bool,
+    pub is_carried_by_git: bool,
     messages: HashMap<DeltaId, MessageFacts>,
+    logs: WriteLogs,
+}
+
+/// By the last delta and the file of an edit, all writes to that file.
+pub type WriteLogs = HashMap<(DeltaId, FileId), Vec<FileWrite>>;
+
+/// Reads the writes in `version` to the files of `edits`.
+pub fn read_write_logs<'a>(
+    document: &mut Document,
+    version: &[DeltaId],
+    edits: impl Iterator<Item = &'a FileEdit>,
+) -> Result<WriteLogs> {
+    let edits = edits.map(|edit| (edit, Vec::from_iter(edit.list_paths().map(String::as_str))));
+    let edits = Vec::from_iter(edits);
+    let files = edits.iter().map(|(edit, paths)| (edit.file, &paths[..]));
+    let logs = document.list_write_logs(version, files)?;
+    let keys = edits.iter().map(|(edit, _)| (edit.last_delta, edit.file));
+    Ok(keys.zip(logs).collect())
 }
 
 impl<'a> WriteReader<'a> {
-    pub fn new(
+    /// It can read the later writes of `edits` only.
+    pub fn load<'e>(
         document: &'a mut Document,
         version: &'a [DeltaId],
         message: DeltaId,
-        is_carried_by_git: bool,
-    ) -> Self {
-        let messages = HashMap::new();
-        Self {
+        edits: impl Iterator<Item = &'e FileEdit>,
+    ) -> Result<Self> {
+        Ok(Self {
+            logs: read_write_logs(document, version, edits)?,
             document,
             version,
             message,
-            is_carried_by_git,
-            messages,
-        }
+            is_carried_by_git: true,
+            messages: HashMap::new(),
+        })
     }
 
     fn get_facts(&mut self, write: &FileWrite) -> Result<&MessageFacts> {
@@ -82,16 +101,15 @@ impl<'a> WriteReader<'a> {
     }
 
     /// Lists the writes to the file of `edit` that are not its ancestors, oldest first.
-    fn list_writes(&mut self, edit: &FileEdit) -> Result<Vec<FileWrite>> {
-        let paths = Vec::from_iter(edit.list_paths().map(String::as_str));
-        let mut writes = (self.document).list_write_log(self.version, edit.file, &paths)?;
+    fn list_writes(&self, edit: &FileEdit) -> Vec<FileWrite> {
+        let mut writes = self.logs[&(edit.last_delta, edit.file)].clone();
         let graph = self.document.get_graph();
         if graph.contains(edit.last_delta) {
             writes.retain(|write| {
                 write.last != edit.last_delta && !graph.is_ancestor(write.last, edit.last_delta)
             });
         }
-        Ok(writes)
+        writes
     }
 
     /// Selects the `writes` of `kinds` that are neither the reverted message's nor part of a write and its revert.
@@ -130,7 +148,7 @@ impl<'a> WriteReader<'a> {
 
     /// Adds the writes since `edit` to `later`.
     pub fn add_later_writes(&mut self, edit: &FileEdit, later: &mut LaterWrites) -> Result<()> {
-        let writes = self.list_writes(edit)?;
+        let writes = self.list_writes(edit);
         for (kind, flag) in [
             (WriteKind::Existence, &mut later.has_existence),
             (WriteKind::Path, &mut later.has_path),
@@ -149,13 +167,9 @@ impl<'a> WriteReader<'a> {
         Ok(())
     }
 
-    /// Reads [`LaterWrites::concurrent_text`] of `edit`, which was written at the version `from`.
-    pub fn read_concurrent_text(
-        &mut self,
-        edit: &FileEdit,
-        from: &[DeltaId],
-    ) -> Result<Option<TrackedText>> {
-        let (writes, mut version) = (self.list_writes(edit)?, from.to_vec());
+    /// Reads [`LaterWrites::concurrent_text`] of `edit`.
+    pub fn read_concurrent_text(&mut self, edit: &FileEdit) -> Result<Option<TrackedText>> {
+        let (writes, mut version) = (self.list_writes(edit), edit.from.to_vec());
         for write in self.select_foreign_writes(&writes, &[WriteKind::Splices])? {
             if !self.get_facts(&write)?.is_git
                 && !(self.document.get_graph()).is_ancestor(edit.last_delta, write.last)
@@ -163,7 +177,7 @@ impl<'a> WriteReader<'a> {
                 version.push(write.last);
             }
         }
-        if version.len() == from.len() {
+        if version.len() == edit.from.len() {
             return Ok(None);
         }
         let version = self.document.get_graph().reduce_frontier(&version);
@@ -228,18 +242,5 @@ impl<'a> WriteReader<'a> {
             lines.extend(text.lines().map(|line| line.trim().to_owned()));
         }
         Ok(())
-    }
-
-    /// Reads the file of `edit` after its last write by anything but git. A commit has taken it from there.
-    pub fn read_last_state(&mut self, edit: &FileEdit) -> Result<Option<TrackedFile>> {
-        for write in self.list_writes(edit)?.iter().rev() {
-            if !self.get_facts(write)?.is_git
-                && (self.document.get_graph()).is_ancestor(edit.last_delta, write.last)
-            {
-                let entry = self.document.find_entry(&[write.last], write.file)?;
-                return read_file(self.document, &[write.last], entry.as_ref());
-            }
-        }
-        Ok(edit.after.clone())
     }
 }

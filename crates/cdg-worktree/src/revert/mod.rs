@@ -5,16 +5,23 @@
 //! characters, and everything else by the absence of a later write. Doubt is a conflict, and a revert with
 //! a conflict writes nothing.
 
+mod carried_edits;
+mod edits;
+mod git_restorations;
+mod holds;
 mod later_writes;
+mod other_thread;
 mod text;
 mod tracked_text;
+mod unrecorded_writes;
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 
 use cdg_client::Document;
-use cdg_core::{FileDiff, FileEntry, has_actor_tag};
+use cdg_client::holds::Hold;
+use cdg_core::FileEntry;
 use cdg_delta::{Certainty, FileId};
 use cdg_graph::{DeltaId, Frontier};
 use serde::Serialize;
@@ -26,10 +33,7 @@ use crate::disk::content::FileContent;
 use crate::disk::{is_within_path, list_ancestors};
 use crate::error::Result;
 use crate::file_update::FileUpdate;
-use crate::git_records::IMPORT_AUTHOR;
-use crate::record::{
-    Cause, REPLACEMENT_ACTOR_TAG, list_suffixed_paths, read_content, write_updates,
-};
+use crate::record::{Cause, list_suffixed_paths, read_content, write_updates};
 use crate::worktree::Worktree;
 
 /// The text of a revert's message starts with this, and then the ID of the reverted message.
@@ -39,6 +43,7 @@ const REVERT_TEXT_PREFIX: &str = "Reverted message ";
 pub type FileState = (String, FileContent);
 
 const UNDONE_REASON: &str = "an edit is undone already, or its text has moved to another file";
+const UNMERGED_REASON: &str = "an edit on another branch has not reached these files, and is kept";
 
 #[derive(Clone)]
 struct TrackedFile {
@@ -50,11 +55,16 @@ struct TrackedFile {
 
 /// The change of one file, before and after an edit.
 struct FileEdit {
+    /// The version before it.
+    from: Frontier,
     last_delta: DeltaId,
     file: FileId,
     before: Option<TrackedFile>,
     after: Option<TrackedFile>,
     certainty: Certainty,
+    /// Set for an edit on another branch that inserts nothing, so that only the files show whether git has
+    /// brought it.
+    is_unconfirmed: bool,
 }
 
 /// The edits of a message and of the messages that it led to.
@@ -65,9 +75,14 @@ pub struct MessageEdits {
     edits: Vec<(FileEdit, LaterWrites)>,
     /// For another thread, the text that each edited file last had there.
     last_texts: Option<BTreeMap<FileId, TrackedText>>,
+    /// The writes of the message that are not among `edits`.
+    warnings: Vec<RevertNote>,
 }
 
-#[derive(Serialize, PartialEq)]
+/// Whether a file is a blob, and its old and new state.
+type FileStates = (bool, [Option<TrackedFile>; 2]);
+
+#[derive(Clone, Serialize, PartialEq, Eq, Hash)]
 pub struct RevertNote {
     pub path: String,
     /// From 1. It counts the lines with the later edits of the message undone.
@@ -81,97 +96,13 @@ pub struct RevertPlan {
     updates: Vec<FileUpdate>,
     /// The edited files that it changes.
     files: BTreeSet<FileId>,
+    /// This directory's holds that it undoes completely.
+    dropped_holds: Vec<Hold>,
+    /// The changes on disk, if holds make them differ from `updates`.
+    disk_updates: Option<Vec<FileUpdate>>,
     pub conflicts: Vec<RevertNote>,
     /// What the user should check, although it does not prevent the revert.
     pub warnings: Vec<RevertNote>,
-}
-
-impl MessageEdits {
-    /// Reads the edits in `version` of the message that caused the delta `id`. The files that git wrote
-    /// meanwhile are not its work. `is_other_thread` is whether they will be undone in another thread.
-    pub fn read(
-        document: &mut Document,
-        version: &[DeltaId],
-        id: DeltaId,
-        is_other_thread: bool,
-    ) -> Result<Self> {
-        let (message, ..) = document.get_cause(id)?;
-        let changes = (document.list_message_edit_versions(version, message)?).into_iter();
-        let changes = Vec::from_iter(changes.map(|edit| (edit.from, edit.to, edit.certainty)));
-        Self::read_changes(document, version, message, changes, is_other_thread)
-    }
-
-    /// Reads the edits of the save that a notice of replaced content names by its `last_delta`. Returns
-    /// `None` if `version` has no such save.
-    pub fn read_replacement(
-        document: &mut Document,
-        version: &[DeltaId],
-        last_delta: DeltaId,
-    ) -> Result<Option<Self>> {
-        if !has_actor_tag(last_delta.actor, REPLACEMENT_ACTOR_TAG)
-            || !document.get_graph().contains(last_delta)
-            || !document.contains_version(version, &[last_delta])?
-        {
-            return Ok(None);
-        }
-        let (message, ..) = document.get_cause(last_delta)?;
-        let header = document.get_run_structure(DeltaId::new(last_delta.actor, 0))?;
-        let change = (header.parents.clone(), last_delta.into(), Certainty::Exact);
-        Self::read_changes(document, version, message, vec![change], false).map(Some)
-    }
-
-    /// Each of `changes` has the version before an edit and the one after it, and the oldest is first.
-    fn read_changes(
-        document: &mut Document,
-        version: &[DeltaId],
-        message: DeltaId,
-        changes: Vec<(Frontier, Frontier, Certainty)>,
-        is_other_thread: bool,
-    ) -> Result<Self> {
-        let thread = document.get_source().get_thread().to_owned();
-        let mut reader = WriteReader::new(document, version, message, is_other_thread);
-        let (mut edits, mut last_texts) = (Vec::new(), BTreeMap::new());
-        for (from, to, certainty) in changes {
-            if *reader.document.get_run_structure(to[0])?.author == *IMPORT_AUTHOR {
-                continue;
-            }
-            for FileDiff { old, new, .. } in reader.document.list_changed_files(&from, &to)? {
-                let edit = FileEdit {
-                    last_delta: to[0],
-                    file: old
-                        .as_ref()
-                        .or(new.as_ref())
-                        .expect("a diff has a side")
-                        .file,
-                    before: read_file(reader.document, &from, old.as_ref())?,
-                    after: read_file(reader.document, &to, new.as_ref())?,
-                    certainty,
-                };
-                if is_identical(&edit.before, &edit.after) {
-                    continue;
-                }
-                let mut later = LaterWrites::default();
-                reader.add_later_writes(&edit, &mut later)?;
-                later.concurrent_text = reader.read_concurrent_text(&edit, &from)?;
-                if is_other_thread {
-                    let text = reader.read_last_state(&edit)?.and_then(|file| file.text);
-                    last_texts.insert(edit.file, text.unwrap_or_default());
-                }
-                edits.push((edit, later));
-            }
-        }
-        let last_texts = is_other_thread.then_some(last_texts);
-        Ok(Self {
-            message,
-            thread,
-            edits,
-            last_texts,
-        })
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.edits.is_empty()
-    }
 }
 
 fn read_file(
@@ -194,6 +125,15 @@ fn read_file(
 
 fn get_state(file: &Option<TrackedFile>) -> Option<FileState> {
     (file.as_ref()).map(|file| (file.path.clone(), file.content.clone()))
+}
+
+fn get_text(file: &Option<TrackedFile>) -> Option<&TrackedText> {
+    file.as_ref()?.text.as_ref()
+}
+
+/// Returns whether `path` is within one of `prefixes`, or there is none.
+fn is_selected(path: &str, prefixes: &[String]) -> bool {
+    prefixes.is_empty() || prefixes.iter().any(|prefix| is_within_path(path, prefix))
 }
 
 /// Returns whether both are absent, or have equal values and the same characters.
@@ -222,9 +162,13 @@ impl FileEdit {
         self.after.iter().chain(&self.before).map(|file| &file.path)
     }
 
+    fn get_path(&self) -> &str {
+        self.list_paths().next().expect("an edit has a side")
+    }
+
     /// Returns whether it deletes text somewhere without inserting any there.
     fn has_pure_deletion(&self) -> bool {
-        let [before, after] = [&self.before, &self.after].map(|file| file.as_ref()?.text.as_ref());
+        let [before, after] = [&self.before, &self.after].map(get_text);
         (before.zip(after)).is_some_and(|(before, after)| {
             before
                 .diff_ids(after)
@@ -251,12 +195,13 @@ fn undo_attribute<T: Clone + PartialEq>(
 impl RevertPlan {
     /// Lists each changed file as it is, and as it will be.
     pub fn list_changes(&self) -> impl Iterator<Item = [Option<&FileState>; 2]> {
-        (self.updates.iter()).map(|update| [update.old.as_ref(), update.new.as_ref()])
+        let updates = self.disk_updates.as_ref().unwrap_or(&self.updates);
+        (updates.iter()).map(|update| [update.old.as_ref(), update.new.as_ref()])
     }
 
     /// Returns whether there is nothing to write. Equal text may still have to get its earlier IDs back.
     pub fn is_empty(&self) -> bool {
-        self.updates.is_empty()
+        self.updates.is_empty() && self.dropped_holds.is_empty()
     }
 
     fn add_note(
@@ -265,13 +210,24 @@ impl RevertPlan {
         line: Option<usize>,
         reason: &'static str,
     ) {
-        let note = RevertNote {
-            path: path.to_owned(),
-            line,
-            reason,
-        };
-        if !notes.contains(&note) {
-            notes.push(note);
+        let path = path.to_owned();
+        notes.push(RevertNote { path, line, reason });
+    }
+
+    /// As [`Self::undo_edit`], but an edit that may not have reached `current` is never a conflict.
+    fn undo_unconfirmed_edit(
+        &mut self,
+        edit: &FileEdit,
+        later: &LaterWrites,
+        current: &mut Option<TrackedFile>,
+    ) {
+        let (mut attempt, mut reverted) = (Self::default(), current.clone());
+        attempt.undo_edit(edit, later, &mut reverted);
+        if attempt.conflicts.is_empty() && !is_identical(&reverted, current) {
+            *current = reverted;
+            self.warnings.append(&mut attempt.warnings);
+        } else {
+            Self::add_note(&mut self.warnings, edit.get_path(), None, UNMERGED_REASON);
         }
     }
 
@@ -378,22 +334,23 @@ impl RevertPlan {
 
     /// Adds a conflict for each restored path that another file, or the files of a directory, have taken.
     fn check_paths(&mut self, entries: &[FileEntry]) {
-        let mut paths = Vec::from_iter(entries.iter().map(|entry| &*entry.path));
-        paths.retain(|path| {
-            !(self.updates.iter())
-                .any(|update| update.old.as_ref().is_some_and(|(old, _)| old == path))
-        });
+        let mut paths = BTreeSet::from_iter(entries.iter().map(|entry| &*entry.path));
+        for (path, _) in self.updates.iter().filter_map(|update| update.old.as_ref()) {
+            paths.remove(&**path);
+        }
         for update in &self.updates {
             let Some((path, _)) = &update.new else {
                 continue;
             };
             let is_kept = update.old.as_ref().is_some_and(|(old, _)| old == path);
-            if !is_kept
-                && paths.iter().any(|other| {
-                    is_within_path(other, path)
-                        || list_ancestors(path).any(|parent| parent == *other)
-                })
-            {
+            let is_taken = || {
+                let prefix = format!("{path}/");
+                let mut later_paths = paths.range::<str, _>((Included(&*prefix), Unbounded));
+                (later_paths.next()).is_some_and(|other| other.starts_with(&prefix))
+                    || paths.contains(&**path)
+                    || list_ancestors(path).any(|parent| paths.contains(parent))
+            };
+            if !is_kept && is_taken() {
                 Self::add_note(
                     &mut self.conflicts,
                     path,
@@ -401,120 +358,155 @@ impl RevertPlan {
                     "another file has taken the path",
                 );
             }
-            paths.push(path);
+            paths.insert(path);
         }
     }
-}
 
-impl Worktree {
-    /// Computes the files of the head without those of `message_edits` that are within `prefixes`, or without
-    /// all if that is empty. The edits may be from another thread, whose files are then found by path.
-    pub fn plan_revert(
+    /// Undoes the edits within `prefixes` in the files of the plan's version, except the `omitted` ones,
+    /// which are given by their last delta. Returns the states of those files.
+    fn undo_edits(
         &mut self,
+        document: &mut Document,
         message_edits: &MessageEdits,
         prefixes: &[String],
-    ) -> Result<RevertPlan> {
-        let mut plan = RevertPlan {
-            head: self.get_head()?,
-            ..RevertPlan::default()
-        };
-        let (head, document) = (plan.head.clone(), self.get_document());
+        omitted: &BTreeSet<DeltaId>,
+    ) -> Result<BTreeMap<FileId, FileStates>> {
         let MessageEdits {
             message,
             edits,
             last_texts,
             ..
         } = message_edits;
-        let entries = document.list_files(&plan.head)?;
+        let head = self.head.clone();
+        let entries = document.list_files(&head)?;
         let by_id = BTreeMap::from_iter(entries.iter().map(|entry| (entry.file, entry)));
         let by_path =
             BTreeMap::<&str, _>::from_iter(entries.iter().map(|entry| (&*entry.path, entry)));
-        let is_edited = |entry: &FileEntry| edits.iter().any(|(edit, _)| edit.file == entry.file);
-        let mut reader = WriteReader::new(document, &head, *message, true);
-        // For each selected file: whether it is a blob, and its old and new state.
-        let mut files = BTreeMap::<FileId, Option<(bool, [Option<TrackedFile>; 2])>>::new();
-        let mut used_paths = Vec::<Arc<str>>::new();
+        let edited_files = BTreeSet::from_iter(edits.iter().map(|(edit, _)| edit.file));
+        // The later writes of an edit of this thread are known already.
+        let foreign_edits = (edits.iter().map(|(edit, _)| edit)).filter(|_| last_texts.is_some());
+        let mut reader = WriteReader::load(document, &head, *message, foreign_edits)?;
+        let (mut files, mut seen_files) = (BTreeMap::<FileId, FileStates>::new(), BTreeSet::new());
+        let mut used_paths = BTreeSet::<Arc<str>>::new();
         for (edit, later) in edits.iter().rev() {
-            if let Entry::Vacant(slot) = files.entry(edit.file) {
+            if seen_files.insert(edit.file) {
                 // Git replaces a file by another at the same path, as when a stash is applied.
                 let at_path = edit.list_paths().find_map(|path| by_path.get(&**path));
                 let entry = by_id
                     .get(&edit.file)
-                    .or(at_path
-                        .filter(|entry| !is_edited(entry) && !used_paths.contains(&entry.path)))
+                    .or(at_path.filter(|entry| {
+                        !edited_files.contains(&entry.file) && !used_paths.contains(&entry.path)
+                    }))
                     .copied();
                 used_paths.extend(entry.map(|entry| entry.path.clone()));
                 let mut paths =
                     (edit.list_paths().map(String::as_str)).chain(entry.map(|entry| &*entry.path));
-                let is_selected = prefixes.is_empty()
-                    || paths.any(|path| prefixes.iter().any(|prefix| is_within_path(path, prefix)));
-                let mut old = read_file(reader.document, &head, entry.filter(|_| is_selected))?;
+                if !paths.any(|path| is_selected(path, prefixes)) {
+                    continue;
+                }
+                let mut old = read_file(reader.document, &head, entry)?;
                 if let Some(last_texts) = last_texts
                     && let Some(text) = old.as_mut().and_then(|old| old.text.as_mut())
                 {
                     *text = text.adopt_ids(&last_texts[&edit.file]);
                 }
                 let was_blob = entry.is_some_and(|entry| entry.blob.is_some());
-                slot.insert(is_selected.then(|| (was_blob, [old.clone(), old])));
+                files.insert(edit.file, (was_blob, [old.clone(), old]));
             }
-            if let Some(Some((_, [_, new]))) = files.get_mut(&edit.file) {
+            if let Some((_, [_, new])) = files.get_mut(&edit.file)
+                && !omitted.contains(&edit.last_delta)
+            {
                 let mut later = later.clone();
                 if last_texts.is_some() {
                     reader.add_later_writes(edit, &mut later)?;
                 }
-                plan.undo_edit(edit, &later, new);
+                match edit.is_unconfirmed {
+                    true => self.undo_unconfirmed_edit(edit, &later, new),
+                    false => self.undo_edit(edit, &later, new),
+                }
             }
         }
-        let (thread, empty_text) = (document.get_source().get_thread(), TrackedText::default());
-        for (file, states) in files {
-            let Some((was_blob, [old, new])) =
-                states.filter(|(_, [old, new])| !is_identical(old, new))
-            else {
+        self.add_updates(&files, document.get_source().get_thread());
+        self.check_paths(&entries);
+        Ok(files)
+    }
+
+    fn add_updates(&mut self, files: &BTreeMap<FileId, FileStates>, thread: &str) {
+        let empty_text = TrackedText::default();
+        for (file, (was_blob, [old, new])) in files {
+            if is_identical(old, new) {
                 continue;
-            };
-            plan.files.insert(file);
+            }
+            self.files.insert(*file);
             let mut update = FileUpdate {
-                old: get_state(&old),
-                new: get_state(&new),
-                was_blob,
+                old: get_state(old),
+                new: get_state(new),
+                was_blob: *was_blob,
                 ..FileUpdate::default()
             };
-            let [old_text, new_text] = [old, new].map(|file| file?.text);
-            let texts = (
-                old_text.as_ref().unwrap_or(&empty_text),
-                new_text.as_ref().unwrap_or(&empty_text),
-            );
+            let [old_text, new_text] = [old, new].map(|file| get_text(file).unwrap_or(&empty_text));
             // Text that the revert makes too large for splices is written as a blob.
-            if update.get_texts() == (&*texts.0.text, &*texts.1.text) {
-                update.hunks = Some(texts.0.list_hunks(texts.1, thread));
+            if update.get_texts() == (&*old_text.text, &*new_text.text) {
+                update.hunks = Some(old_text.list_hunks(new_text, thread));
             }
-            plan.updates.push(update);
+            self.updates.push(update);
         }
-        plan.updates.sort_by_cached_key(|update| {
+        self.updates.sort_by_cached_key(|update| {
             update
                 .old
                 .as_ref()
                 .or(update.new.as_ref())
                 .map(|(path, _)| path.clone())
         });
-        plan.check_paths(&entries);
+    }
+}
+
+impl Worktree {
+    /// Computes the files on disk without those of `edits` that are within `prefixes`, or without
+    /// all if that is empty. The edits may be from another thread, whose files are then found by path.
+    pub fn plan_revert(&mut self, edits: &MessageEdits, prefixes: &[String]) -> Result<RevertPlan> {
+        let mut plan = RevertPlan {
+            head: self.get_head()?,
+            ..RevertPlan::default()
+        };
+        let shown = self.add_own_holds(&plan.head)?;
+        if shown == plan.head {
+            plan.undo_edits(self.get_document(), edits, prefixes, &BTreeSet::new())?;
+        } else {
+            self.plan_revert_with_holds(&mut plan, shown, edits, prefixes)?;
+        }
+        let warnings = edits.warnings.iter();
+        (plan.warnings)
+            .extend((warnings.filter(|note| is_selected(&note.path, prefixes))).cloned());
+        for notes in [&mut plan.conflicts, &mut plan.warnings] {
+            let mut seen_notes = HashSet::new();
+            notes.retain(|note| seen_notes.insert(note.clone()));
+        }
         Ok(plan)
     }
 
     /// Removes the notices of the save `last_delta` that are within `prefixes`, or all if that is empty.
     pub fn dismiss_replacements(&self, last_delta: DeltaId, prefixes: &[String]) -> Result<()> {
         self.capture.retain_replacements(|content| {
-            let is_selected = prefixes.is_empty()
-                || (prefixes.iter()).any(|prefix| is_within_path(&content.path, prefix));
-            content.last_delta != last_delta || !is_selected
+            content.last_delta != last_delta || !is_selected(&content.path, prefixes)
         })
     }
 
     /// Saves the changes of `plan`, which must have no conflict, under a system message that names
     /// the message and the thread of `edits`. They are the directory's own edits only if it has made every
     /// write to those files. Otherwise they may restore another's work, so a stale save of them is held.
-    pub fn apply_revert(&mut self, plan: &RevertPlan, edits: &MessageEdits) -> Result<DeltaId> {
+    /// Returns that message, or `None` if `plan` only drops holds.
+    pub fn apply_revert(
+        &mut self,
+        plan: &RevertPlan,
+        edits: &MessageEdits,
+    ) -> Result<Option<DeltaId>> {
         assert!(plan.conflicts.is_empty(), "the plan has no conflict");
+        // First, so that no checkout merges such a hold with the reverted text.
+        self.drop_holds(&plan.dropped_holds)?;
+        if plan.updates.is_empty() {
+            return Ok(None);
+        }
         let suffixed_paths = list_suffixed_paths(self.get_document(), &plan.head, &plan.updates)?;
         let author = self.author.clone();
         let text = format!(
@@ -531,7 +523,7 @@ impl Worktree {
             let message = Cause::begin_system_change(transaction, &author, &text)?;
             match write_updates(transaction, &plan.updates, &suffixed_paths)?.pop() {
                 Some((_, error)) => Err(error.into()),
-                None => Ok(message),
+                None => Ok(Some(message)),
             }
         })
     }

@@ -10,6 +10,7 @@ use cdg_delta::{Certainty, CharacterId, FileId, Operation, Origin, Role};
 use cdg_diff::{Replacement, diff_lines, diff_text};
 use cdg_graph::DeltaId;
 
+use super::git_restorations::WritesAfterGit;
 use crate::error::Result;
 use crate::file_update::Hunk;
 use crate::git_records::IMPORT_AUTHOR;
@@ -59,17 +60,28 @@ pub struct TrackedText {
 }
 
 /// Returns whether `delta` only brings back the text of `origin`: git, a cdg command, a merge or the
-/// start of a thread wrote it. What a call or a person writes again is their own write.
+/// start of a thread wrote it. What a call or a person writes again is their own write, unless git has just
+/// changed the file. `writes_after_git` caches those writes.
 fn is_carrying_write(
     document: &mut Document,
     version: &[DeltaId],
     file: FileId,
     delta: DeltaId,
     origin: &Origin,
+    writes_after_git: &mut Option<WritesAfterGit>,
 ) -> Result<bool> {
     let header = document.get_run_structure(delta)?;
     if *header.author == *IMPORT_AUTHOR || document.is_merge_write(version, file, delta)? {
         return Ok(true);
+    }
+    if origin.file == file || origin.thread.is_some() {
+        let writes = match writes_after_git {
+            Some(writes) => writes,
+            None => writes_after_git.insert(WritesAfterGit::read(document, version, file, &[])?),
+        };
+        if writes.contains(delta) {
+            return Ok(true);
+        }
     }
     Ok(match document.get_run(header.cause)?.header.operation {
         Operation::Message {
@@ -92,6 +104,7 @@ impl TrackedText {
         let imports = document.list_imports(version)?;
         let is_import = |delta| imports.iter().any(|(import, _)| *import == delta);
         let (mut spans, mut writers, mut end) = (Vec::new(), HashMap::new(), 0);
+        let mut writes_after_git = None;
         for span in document.list_characters(version, &entry.path, 0, None)? {
             let characters = text[end..].chars().take(span.length as usize);
             end += characters.map(char::len_utf8).sum::<usize>();
@@ -99,7 +112,14 @@ impl TrackedText {
             let (message, certainty, attribution) = document.get_cause(delta)?;
             let writer = match attribution.and_then(|found| found.origin.clone()) {
                 Some(origin)
-                    if is_carrying_write(document, version, entry.file, delta, &origin)? =>
+                    if is_carrying_write(
+                        document,
+                        version,
+                        entry.file,
+                        delta,
+                        &origin,
+                        &mut writes_after_git,
+                    )? =>
                 {
                     character.delta = origin.character.delta;
                     character.offset = character.offset.saturating_add(origin.character.offset);

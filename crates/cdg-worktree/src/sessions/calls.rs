@@ -112,6 +112,15 @@ fn format_final_input(
     })
 }
 
+/// The text before and after the path, in the note that replaces the input of a call.
+const UNRECORDED_NOTE: [&str; 2] = ["\nInput omitted: ", " is ignored or outside the thread."];
+
+/// Returns the unrecorded file that the call with the message `text` writes.
+pub fn parse_unrecorded_path(text: &str) -> Option<&str> {
+    let input = &text[text.find('\n')?..];
+    (input.strip_prefix(UNRECORDED_NOTE[0])?).strip_suffix(UNRECORDED_NOTE[1])
+}
+
 /// Splits the text of a call into the tool's name and its input or, if the call writes
 /// `unrecorded_path`, a note.
 fn split_call_text(text: &str, unrecorded_path: Option<&str>) -> (String, String) {
@@ -122,7 +131,7 @@ fn split_call_text(text: &str, unrecorded_path: Option<&str>) -> (String, String
         }
         UNKNOWN_TARGET_MARKER => "\nInput omitted: the file of the call is unknown.".to_owned(),
         UNOBSERVED_MARKER => "\nInput omitted: the call outlived its session.".to_owned(),
-        _ => format!("\nInput omitted: {path} is ignored or outside the thread."),
+        _ => format!("{}{path}{}", UNRECORDED_NOTE[0], UNRECORDED_NOTE[1]),
     };
     (
         name.to_owned(),

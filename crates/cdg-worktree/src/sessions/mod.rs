@@ -13,5 +13,6 @@ mod other_threads;
 mod state;
 mod writer;
 
+pub use calls::parse_unrecorded_path;
 pub use state::{CallPhase, InputStatus, OpenCall, PendingLink, Sessions};
 pub use writer::SessionWriter;

@@ -49,32 +49,41 @@ pub fn run_revert(arguments: RevertArguments) -> Result<ExitCode> {
         )
     })?;
     let mut worktree = super::open_recorded_worktree()?;
-    let (filter, head) = (
+    let (filter, version) = (
         PathFilter::new(&worktree, &arguments.paths)?,
-        worktree.get_head()?,
+        worktree.get_worktree_version()?,
     );
     let edits = match worktree.get_document().get_graph().contains(id) {
-        _ if arguments.save => MessageEdits::read_replacement(worktree.get_document(), &head, id)?
-            .with_context(|| format!("{id} is no save on this branch that has replaced content"))?,
-        true => MessageEdits::read(worktree.get_document(), &head, id, false)?,
+        _ if arguments.save => {
+            MessageEdits::read_replacement(worktree.get_document(), &version, id)?.with_context(
+                || format!("{id} is no save on this branch that has replaced content"),
+            )?
+        }
+        true => MessageEdits::read(worktree.get_document(), &version, id)?,
         false => read_other_thread(
-            Some(worktree.get_layout()),
+            Some(&worktree.get_layout().clone()),
             id,
             arguments.thread.as_deref(),
             |document| {
-                let version = document.get_graph().get_frontier();
-                Ok(MessageEdits::read(document, &version, id, true)?)
+                Ok(MessageEdits::read_other_thread(
+                    document,
+                    id,
+                    &mut worktree,
+                )?)
             },
         )?,
     };
     let MessageEdits {
         message, thread, ..
     } = &edits;
+    let plan = worktree.plan_revert(&edits, &filter.prefixes)?;
     ensure!(
         !edits.is_empty(),
-        "message {message} has changed no file on this branch"
+        "message {message} has changed no file on this branch{}",
+        String::from_iter(
+            (plan.warnings.iter()).map(|note| format!("; {}", format_note("warning", note)))
+        )
     );
-    let plan = worktree.plan_revert(&edits, &filter.prefixes)?;
     let patches = Vec::from_iter(plan.list_changes().filter_map(build_state_patch));
     let has_conflicts = !plan.conflicts.is_empty();
     ensure!(
@@ -86,7 +95,7 @@ pub fn run_revert(arguments: RevertArguments) -> Result<ExitCode> {
     );
     let (mut new_message, mut report) = (None, None);
     if !(arguments.dry_run || has_conflicts || plan.is_empty()) {
-        new_message = Some(worktree.apply_revert(&plan, &edits)?);
+        new_message = worktree.apply_revert(&plan, &edits)?;
         report = Some(worktree.update_files()?);
     }
     if arguments.save && !(arguments.dry_run || has_conflicts) {
@@ -103,12 +112,11 @@ pub fn run_revert(arguments: RevertArguments) -> Result<ExitCode> {
         for (kind, notes) in [("warning", &plan.warnings), ("conflict", &plan.conflicts)] {
             (notes.iter()).try_for_each(|note| printer.print_line(format_note(kind, note)))?;
         }
-        match (&report, new_message) {
-            (Some(report), Some(new_message)) => {
+        match &report {
+            Some(report) => {
                 let files = format_count(patches.len(), "file");
-                printer.print_line(format!(
-                    "Reverted {files}; `cdg revert {new_message}` undoes that."
-                ))?;
+                let advice = new_message.map(|id| format!("; `cdg revert {id}` undoes that"));
+                printer.print_line(format!("Reverted {files}{}.", advice.unwrap_or_default()))?;
                 print_checkout(printer, report)
             }
             _ if has_conflicts => printer.print_line(

@@ -45,6 +45,7 @@ mod random_sessions;
 mod random_workflows;
 mod renames;
 mod repository;
+mod revert_scope;
 mod reverts;
 mod reviews;
 mod sandboxes;

@@ -8,7 +8,7 @@ use crate::line_blame::run_prompts;
 use crate::owners::{create_origin, create_pair, sync_all};
 use crate::project_index::{RETRY_SOURCE, run_task, squash_task, start_project};
 
-fn find_prompt(checkout: &Checkout, text: &str) -> String {
+pub fn find_prompt(checkout: &Checkout, text: &str) -> String {
     let log = checkout.run_json("log");
     let mut messages = log["messages"].as_array().unwrap().iter();
     let prompt = messages.find(|message| message["text"] == text).unwrap();
