@@ -6,7 +6,7 @@ git clone.
 """
 
 # /// cases
-# default = { duration_s = 15, failure = 'got \[\(.rita., .view., .shop/second.\)\]' }
+# default = { duration_s = 15 }
 # ///
 
 import json

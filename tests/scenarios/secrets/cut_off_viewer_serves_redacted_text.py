@@ -8,8 +8,8 @@ deleted: the thread is deleted instead.
 """
 
 # /// cases
-# default = { duration_s = 30, failure = 'got ..has_secret.: True' }
-# deleted = { duration_s = 30, failure = 'got ..has_secret.: True' }
+# default = { duration_s = 30 }
+# deleted = { duration_s = 30 }
 # ///
 
 import json

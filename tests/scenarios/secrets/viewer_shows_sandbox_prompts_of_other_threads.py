@@ -6,7 +6,7 @@ thread wrote.
 """
 
 # /// cases
-# default = { duration_s = 10, failure = 'got ..has_prompt.: True' }
+# default = { duration_s = 10 }
 # ///
 
 import json

@@ -10,7 +10,7 @@ use cdg_web::{
 };
 use parking_lot::Mutex;
 
-use super::wire::THREAD_DELETED_EXIT_CODE;
+use super::wire::{THREAD_DELETED_EXIT_CODE, UserQuery};
 use super::{REQUEST_TIMEOUT, convert_sync_error, parse_thread_name};
 use crate::admin::AdminClient;
 use crate::worker::WorkerSettings;
@@ -22,21 +22,25 @@ const PROBE_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(3));
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(1);
 const INDEX_TIMEOUT: Duration = Duration::from_secs(2);
+/// A replica answers only if a successful sync has started within this time. Otherwise it may lack an erasure.
+const MAX_SYNC_AGE: Duration = Duration::from_secs(6);
 
-/// It has the node's token, so it must not return the messages of another project.
+/// It has the rights of the current query's user, and the audit log names that user.
 struct ClusterIndex {
     config: ServerConfig,
-    project: String,
+    token: Arc<Mutex<Option<String>>>,
 }
 
 impl ProjectIndex for ClusterIndex {
     fn run_query(&self, query: &cdg_index::Query) -> IndexResult<cdg_index::Answer> {
-        let mut answer =
-            AdminClient::new(self.config.clone(), INDEX_TIMEOUT)?.query_index(query)?;
-        answer.messages.retain(|message| {
-            parse_thread_name(&message.thread).is_ok_and(|name| name.get_project() == self.project)
-        });
-        Ok(answer)
+        let Some(token) = self.token.lock().clone() else {
+            return Ok(cdg_index::Answer::default());
+        };
+        let config = ServerConfig {
+            token,
+            ..self.config.clone()
+        };
+        Ok(AdminClient::new(config, INDEX_TIMEOUT)?.query_index(query)?)
     }
 }
 
@@ -46,12 +50,25 @@ impl ProjectIndex for ClusterIndex {
 struct Probe {
     is_running: bool,
     error: Option<String>,
+    /// The start of the latest successful sync.
+    sync_time: Option<Instant>,
+}
+
+impl Probe {
+    fn record_success(&mut self, start_time: Instant) {
+        (self.error, self.sync_time) = (None, self.sync_time.max(Some(start_time)));
+    }
+
+    fn is_expired(&self) -> bool {
+        (self.sync_time).is_none_or(|time| time.elapsed() >= MAX_SYNC_AGE)
+    }
 }
 
 pub(super) struct LiveReplica {
     store: Store,
     driver: Arc<SyncDriver>,
     view: ThreadView,
+    index_token: Arc<Mutex<Option<String>>>,
     probe: Arc<Mutex<Probe>>,
     probe_time: Instant,
     /// Whether a sync has finished and found the thread.
@@ -68,10 +85,11 @@ impl LiveReplica {
             thread,
             settings.create_space_check(),
         )?;
+        let index_token = Arc::default();
         let sources = OriginSources {
             index: Some(Box::new(ClusterIndex {
                 config: config.clone(),
-                project: parse_thread_name(thread)?.get_project().to_owned(),
+                token: Arc::clone(&index_token),
             })),
             ..OriginSources::default()
         };
@@ -86,22 +104,26 @@ impl LiveReplica {
             store,
             driver,
             view,
+            index_token,
             probe: Arc::default(),
             probe_time: Instant::now(),
             is_ready: false,
         })
     }
 
-    pub fn run_query(&mut self, query: &Query) -> Result<JsonResponse, WebError> {
+    pub fn run_query(&mut self, request: UserQuery) -> Result<JsonResponse, WebError> {
+        let query = &request.query;
+        *self.index_token.lock() = request.index_token;
         self.is_ready &= !is_scan_pending(&self.driver);
         if !self.is_ready || is_thread_deleted(&self.driver) {
-            let result = self.driver.sync_until(Until::Files, REQUEST_TIMEOUT);
-            result.map_err(convert_sync_error)?;
+            self.sync_files(REQUEST_TIMEOUT.into())?;
             if self.store.get_counts()?.delta_count == 0 {
                 let message = format!("thread {:?} does not exist", self.store.get_thread());
                 return Err(WebError::new(ErrorKind::NotFound, message));
             }
             self.is_ready = true;
+        } else if self.probe.lock().is_expired() {
+            self.sync_files(PROBE_TIMEOUT)?;
         } else if matches!(query, Query::GetStatus { .. }) {
             self.start_probe();
         }
@@ -125,24 +147,31 @@ impl LiveReplica {
 
     /// Succeeds once the store's files lack all text that was redacted before the call.
     pub fn finish_erasures(&self) -> Result<JsonResponse, WebError> {
-        self.driver
-            .sync_until(Until::Files, ERASURE_TIMEOUT)
-            .map_err(convert_sync_error)?;
+        self.sync_files(ERASURE_TIMEOUT.into())?;
         self.store.finish_erasure()?;
         Ok(JsonResponse::new(&serde_json::Value::Null))
+    }
+
+    fn sync_files(&self, timeout: SyncTimeout) -> Result<(), WebError> {
+        let start_time = Instant::now();
+        (self.driver.sync_until(Until::Files, timeout)).map_err(convert_sync_error)?;
+        self.probe.lock().record_success(start_time);
+        Ok(())
     }
 
     fn start_probe(&self) {
         if std::mem::replace(&mut self.probe.lock().is_running, true) {
             return;
         }
-        let probe = self.probe.clone();
+        let (probe, start_time) = (self.probe.clone(), Instant::now());
         self.driver
             .start_sync_until(Until::Files, PROBE_TIMEOUT, move |result| {
-                *probe.lock() = Probe {
-                    is_running: false,
-                    error: result.err().map(|error| error.to_string()),
-                };
+                let mut probe = probe.lock();
+                probe.is_running = false;
+                match result {
+                    Ok(_) => probe.record_success(start_time),
+                    Err(error) => probe.error = Some(error.to_string()),
+                }
             });
     }
 }

@@ -244,6 +244,9 @@ impl ThreadSource for ClusterThreads {
             .check_thread_role(&thread, AccessRole::Read)
             .map_err(convert_refusal)?;
         (self.audit).record_read(&identity, AuditAction::View, Some(&thread));
+        let can_read_project = identity.has_role(thread.get_project(), AccessRole::Read);
+        let index_token = token.filter(|_| can_read_project).map(str::to_owned);
+        let query = wire::UserQuery { query, index_token };
         let worker = self.get_or_start_worker(thread)?;
         let mut worker = worker.try_lock_for(REQUEST_TIMEOUT).ok_or_else(|| {
             let message = "earlier queries of the thread are still running";

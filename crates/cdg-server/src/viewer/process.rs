@@ -6,10 +6,10 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use cdg_client::ErrorKind;
-use cdg_web::{JsonResponse, Query, WebError};
+use cdg_web::{JsonResponse, WebError};
 use cdg_wire::ThreadName;
 
-use super::wire::{THREAD_DELETED_EXIT_CODE, read_response};
+use super::wire::{THREAD_DELETED_EXIT_CODE, UserQuery, read_response};
 use crate::budget::ByteBudget;
 use crate::config::Config;
 use crate::worker::{WorkerHandle, write_json_line};
@@ -54,7 +54,7 @@ impl WorkerProcess {
 
     pub fn run_query(
         &mut self,
-        query: Option<&Query>,
+        query: Option<&UserQuery>,
         response_budget: &ByteBudget,
     ) -> Result<JsonResponse, WebError> {
         match &mut self.state {

@@ -1,7 +1,7 @@
 //! The messages between a node and a viewer worker.
 //!
 //! ```text
-//! node   -> worker   one JSON line of WorkerSettings, then one JSON line for each query
+//! node   -> worker   one JSON line of WorkerSettings, then one JSON line for each UserQuery
 //! worker -> node     for each query: status: u16, length: u32 (both big-endian), body
 //! ```
 //!
@@ -12,7 +12,8 @@ use std::io::{self, Read, Write};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use cdg_client::ErrorKind;
-use cdg_web::{JsonResponse, WebError};
+use cdg_web::{JsonResponse, Query, WebError};
+use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::budget::ByteBudget;
@@ -21,6 +22,14 @@ use crate::config::MIB;
 pub(super) const MAX_RESPONSE_BYTES: usize = 256 * MIB;
 /// The exit code of a worker whose thread was deleted.
 pub(super) const THREAD_DELETED_EXIT_CODE: i32 = 3;
+
+/// The users of a thread share its worker, whose replica has only what all of them may read.
+#[derive(Serialize, Deserialize)]
+pub(super) struct UserQuery {
+    pub query: Query,
+    /// The token with which the worker queries the project index. `None` if it cannot read the project.
+    pub index_token: Option<String>,
+}
 
 /// Counts against the budget until the HTTP connection has sent it.
 struct ReservedBody {

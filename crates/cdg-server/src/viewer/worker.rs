@@ -26,7 +26,7 @@ pub fn run_viewer_worker() -> io::Result<()> {
             Some(replica) => Ok(replica),
             None => LiveReplica::start(&settings).map(|started| replica.insert(started)),
         };
-        let response = result.and_then(|replica| match &query {
+        let response = result.and_then(|replica| match query {
             Some(query) => replica.run_query(query),
             None => replica.finish_erasures(),
         });
