@@ -1,8 +1,6 @@
 # `cdg cluster rotate-admin-token` cannot replace a lost token
-- Status: open
+- Status: fixed
 - Kind: other
-- Known issue: `cdg cluster rotate-admin-token` cannot replace a lost token
-- Advice: Keep a copy of `admin.token`
 - Scripts: `lost_admin_token_is_not_replaced`
 - Finder: a model that tested the operator's tools
 - Trigger: `admin.token` is lost (`no_file`), or the operator has no token for `CDG_TOKEN` (`no_variable`). The rest of the cluster directory is intact.
@@ -10,5 +8,5 @@
 - Expected: A new token.
 - Cause: crates/cdg/src/cluster/rotation.rs:53 reads the lost file for its generation, which the cluster also has. `create_node_config` in that file needs a token for its certificate pin, although `ca.pem` is in the directory. Confirmed by the messages.
 - Elsewhere: none found.
-- Fix: None yet.
-- Test: the scenario, an expected failure
+- Fix: The command needs neither `admin.token` nor `CDG_TOKEN`: the cluster has the generation, and the directory has the certificate authority.
+- Test: the scenario

@@ -1,7 +1,6 @@
 # Sign-on fails with a provider that sends several audiences, or whose UserInfo refuses the access token
-- Status: open
+- Status: fixed
 - Kind: other
-- Known issue: Sign-on fails with a provider that sends several audiences, or whose UserInfo refuses the access token
 - Scripts: `sign_on_refuses_valid_provider`
 - Finder: a model that tested the operator's tools
 - Trigger: Plain use with such a provider. `audience`: `aud` has the client and its project, and `azp` has the client, as with ZITADEL (github.com/zitadel/zitadel/issues/9200). `user_info`: only the group `*` has a role, the ID token has no groups, and UserInfo answers 401, as AD FS is reported to.
@@ -9,5 +8,5 @@
 - Expected: A token. `cdg sign-on enable` has accepted the provider.
 - Cause: crates/cdg-server/src/sign_on/provider.rs:199 uses the library's default, which trusts no other audience. :204 requires the groups although no role needs them. Read.
 - Elsewhere: Scopes and nested claims were not tried.
-- Fix: None yet.
-- Test: the scenario, an expected failure
+- Fix: Further audiences are accepted if `azp` names the client. The groups are required only if a role depends on them.
+- Test: the scenario

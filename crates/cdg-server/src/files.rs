@@ -45,8 +45,10 @@ pub(crate) fn sync_directory(path: &Path) -> Result<(), ServerError> {
         .map_err(ServerError::wrap_file("sync", path))
 }
 
+/// Drops a byte-order mark.
 pub(crate) fn read_text_file(path: &Path) -> Result<String, ServerError> {
-    fs::read_to_string(path).map_err(ServerError::wrap_file("read", path))
+    let text = fs::read_to_string(path).map_err(ServerError::wrap_file("read", path))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 /// Creates the directory `path` and locks it until the returned file is closed.

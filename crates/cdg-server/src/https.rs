@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use cdg_client::sync::ServerConfig;
 use rustls::pki_types::CertificateDer;
 use ureq::config::ConfigBuilder;
+use ureq::http::Request;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::typestate::AgentScope;
 
@@ -22,4 +24,26 @@ pub(crate) fn configure_agent(roots: Option<Vec<CertificateDer<'_>>>) -> ConfigB
         .tls_config(tls.build())
         .http_status_as_error(false)
         .max_redirects(0)
+        .proxy(None)
+}
+
+/// Gives `request` the proxy that a client would use. A request in clear text has none.
+pub(crate) fn select_proxy<B: ureq::AsSendBody>(
+    agent: &ureq::Agent,
+    request: Request<B>,
+) -> Result<Request<B>, ureq::Error> {
+    let uri = request.uri();
+    let Some(host) = uri.host().filter(|_| uri.scheme_str() == Some("https")) else {
+        return Ok(request);
+    };
+    let mut config = ServerConfig::default();
+    config.read_proxy_variables();
+    let url = config.find_proxy_url(&format!("{host}:{}", uri.port_u16().unwrap_or(443)));
+    Ok(match url.map_err(std::io::Error::other)? {
+        Some(url) => (agent
+            .configure_request(request)
+            .proxy(Some(ureq::Proxy::new(url)?)))
+        .build(),
+        None => request,
+    })
 }

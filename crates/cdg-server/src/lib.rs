@@ -39,6 +39,7 @@ mod inbox;
 mod index;
 pub mod inventory;
 pub mod later_erasures;
+pub mod mounted_secret;
 mod node_thread;
 mod peer;
 pub mod provision;

@@ -398,6 +398,14 @@ impl ClusterDirectory {
         (self.record.tls_mode == TlsMode::Generated).then(|| self.path.join(CA_CERTIFICATE_FILE))
     }
 
+    /// Returns the pin of the generated authority.
+    pub fn read_certificate_pin(&self) -> Result<Option<String>, ServerError> {
+        self.get_ca_path()
+            .as_deref()
+            .map(read_certificate_pin)
+            .transpose()
+    }
+
     pub fn get_admin_token_path(&self) -> PathBuf {
         self.path.join(ADMIN_TOKEN_FILE)
     }
@@ -563,7 +571,7 @@ impl ClusterDirectory {
         Ok(path)
     }
 
-    /// Gives the file at `path` the current administrator token and members, and keeps its other settings.
+    /// Gives the file at `path` the members, and the administrator token unless it has a later one. It keeps its other settings.
     fn update_node_config(&self, path: &Path) -> Result<(), ServerError> {
         let stored: toml::Table = read_toml_file(path)?;
         let (mut updated, token) = (stored.clone(), self.read_admin_record()?);
@@ -574,11 +582,18 @@ impl ClusterDirectory {
                 toml::Value::try_from(token.generation),
             )
         });
-        let settings = [
-            ("admin_token_hash", toml::Value::try_from(token.hash)),
-            ("nodes", toml::Value::try_from(&self.record.nodes)),
-        ];
-        for (key, value) in settings.into_iter().chain(generation) {
+        let hash = ("admin_token_hash", toml::Value::try_from(token.hash));
+        let nodes = ("nodes", toml::Value::try_from(&self.record.nodes));
+        let stored_generation = stored
+            .get("admin_token_generation")
+            .and_then(toml::Value::as_integer);
+        // A pod's secret can be older than its volume. The hash and the generation change only together.
+        let is_outdated = stored_generation.is_some_and(|stored| stored as u64 > token.generation);
+        let token_settings = [hash]
+            .into_iter()
+            .chain(generation)
+            .filter(|_| !is_outdated);
+        for (key, value) in token_settings.chain([nodes]) {
             updated.insert(
                 key.to_owned(),
                 value.map_err(ServerError::wrap_content(path))?,

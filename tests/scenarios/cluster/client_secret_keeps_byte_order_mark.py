@@ -4,7 +4,7 @@
 """
 
 # /// cases
-# default = { duration_s = 5, needs = ["openssl"], failure = 'got .cdg:%EF%BB%BF' }
+# default = { duration_s = 5, needs = ["openssl"] }
 # ///
 
 import base64

@@ -4,7 +4,7 @@
 """
 
 # /// cases
-# default = { duration_s = 5, needs = ["openssl"], failure = 'got .*expires_in: invalid type' }
+# default = { duration_s = 5, needs = ["openssl"] }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

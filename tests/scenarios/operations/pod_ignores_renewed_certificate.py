@@ -6,7 +6,6 @@
 # /// cases
 # default.duration_s = 55
 # default.needs = ["faketime", "openssl", "setpriv"]
-# default.failure = 'got .*certificate expired'
 # ///
 
 import time

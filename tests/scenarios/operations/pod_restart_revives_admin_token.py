@@ -7,7 +7,6 @@ first token is greater than that of the second. --control replaces the secret be
 # /// cases
 # default.duration_s = 15
 # default.needs = ["setpriv"]
-# default.failure = 'got ..pods that accept the old token.: \[.cdg-'
 # ///
 
 import re

@@ -7,8 +7,8 @@ access token.
 """
 
 # /// cases
-# audience = { duration_s = 2, failure = 'got status 403: .*is not a trusted audience' }
-# user_info = { duration_s = 2, failure = 'got status 503: cannot read the user.s claims' }
+# audience = { duration_s = 2 }
+# user_info = { duration_s = 2 }
 # ///
 
 import sys

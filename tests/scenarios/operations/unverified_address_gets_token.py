@@ -5,7 +5,7 @@ that claim in the ID token.
 """
 
 # /// cases
-# default = { duration_s = 2, failure = 'got ..status.: 200, .has_token.: True' }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

@@ -8,8 +8,8 @@ revokes the user's tokens.
 """
 
 # /// cases
-# default = { duration_s = 10, failure = 'got \[.Raise the rate.\]' }
-# role_removed = { duration_s = 10, failure = 'got \[.Raise the rate.\]' }
+# default = { duration_s = 10 }
+# role_removed = { duration_s = 10 }
 # ///
 
 import sys

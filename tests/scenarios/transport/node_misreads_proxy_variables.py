@@ -10,9 +10,9 @@ exact address there.
 """
 
 # /// cases
-# all_proxy = { duration_s = 20, failure = 'got ..object_count.: 0, .uses_proxy.: False' }
-# loopback = { duration_s = 3, failure = 'got .*proxy_has_secret.: True' }
-# no_proxy = { duration_s = 20, failure = 'got ..object_count.: 0, .uses_proxy.: True' }
+# all_proxy = { duration_s = 20 }
+# loopback = { duration_s = 3 }
+# no_proxy = { duration_s = 20 }
 # ///
 
 import base64

@@ -33,7 +33,7 @@ impl ServerConfig {
     pub fn new(servers: &str, token: &str) -> Self {
         Self {
             servers: split_list(servers).map(str::to_owned).collect(),
-            token: token.trim().to_owned(),
+            token: token.trim_start_matches('\u{feff}').trim().to_owned(),
             ..Self::default()
         }
     }
@@ -46,6 +46,14 @@ impl ServerConfig {
 
     /// As [`Self::from_environment`], but returns `None` if no server is configured.
     pub fn find(servers: Option<&str>) -> Result<Option<Self>, SyncError> {
+        match Self::find_servers(servers)? {
+            Some(config) if config.token.is_empty() => Err(SyncError::Unauthorized(Cause::NoToken)),
+            config => Ok(config),
+        }
+    }
+
+    /// As [`Self::find`], for a caller with its own credential: `token` may be empty.
+    pub fn find_servers(servers: Option<&str>) -> Result<Option<Self>, SyncError> {
         let servers = servers
             .map(str::to_owned)
             .or_else(|| env::var("CDG_SERVER").ok());
@@ -63,9 +71,6 @@ impl ServerConfig {
         }
         if config.servers.is_empty() {
             return Ok(None);
-        }
-        if config.token.is_empty() {
-            return Err(SyncError::Unauthorized(Cause::NoToken));
         }
         config.apply_environment().map(Some)
     }
@@ -97,18 +102,10 @@ impl ServerConfig {
             .map(PathBuf::from)
             .or(config.ca_file);
         config.is_plaintext |= read_variable("CDG_PLAINTEXT") == "1";
-        let read_first = |names: [&'static str; 2]| {
-            names
-                .map(read_variable)
-                .into_iter()
-                .find(|value| !value.is_empty())
-        };
         config.cache = Some(read_variable("CDG_CACHE"))
             .filter(|address| !address.is_empty())
             .or(config.cache);
-        config.proxy = read_first(["HTTPS_PROXY", "https_proxy"])
-            .or_else(|| read_first(["ALL_PROXY", "all_proxy"]));
-        config.no_proxy = read_first(["NO_PROXY", "no_proxy"]).unwrap_or_default();
+        config.read_proxy_variables();
         for pair in split_list(&read_variable("CDG_ADDRESS_MAP")) {
             let (advertised, reachable) = pair.split_once('=').ok_or_else(|| {
                 SyncError::Invalid(Cause::InvalidAddressMapping { entry: pair.into() })
@@ -118,6 +115,24 @@ impl ServerConfig {
                 .push((advertised.to_owned(), reachable.to_owned()));
         }
         Ok(config)
+    }
+
+    /// Reads `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY`.
+    pub fn read_proxy_variables(&mut self) {
+        let read_first = |names: [&'static str; 2]| {
+            names
+                .map(read_variable)
+                .into_iter()
+                .find(|value| !value.is_empty())
+        };
+        self.proxy = read_first(["HTTPS_PROXY", "https_proxy"])
+            .or_else(|| read_first(["ALL_PROXY", "all_proxy"]));
+        self.no_proxy = read_first(["NO_PROXY", "no_proxy"]).unwrap_or_default();
+    }
+
+    /// Returns the URL of the proxy for an encrypted connection to `name`, a `host:port`.
+    pub fn find_proxy_url(&self, name: &str) -> Result<Option<&str>, SyncError> {
+        Ok(super::endpoint::match_proxy(self, name)?.and(self.proxy.as_deref()))
     }
 
     /// Identifies these settings and the present state of `ca_file`, without revealing the token.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cdg_wire::cache_frame::CACHE_SCHEME;
 use cdg_wire::split_token;
-use hyper_util::client::proxy::matcher::Matcher;
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection};
 use tungstenite::http::Uri;
@@ -82,7 +82,7 @@ impl Endpoint {
             None => None,
         };
         let is_encrypted = node_tls.is_some() || ingress.is_some();
-        let proxy = match is_encrypted && !UNPROXIED_HOSTS.contains(&&*reachable_host.to_str()) {
+        let proxy = match is_encrypted {
             true => find_proxy(config, tls, reachable_name)?,
             false => None,
         };
@@ -161,14 +161,16 @@ fn parse_ingress(location: &str) -> Option<(String, Uri)> {
 }
 
 /// Returns the proxy for `name`, a `host:port`. One that cannot be used is an error, never a direct route.
-fn find_proxy(
+pub(super) fn match_proxy(
     config: &ServerConfig,
-    tls: &mut TlsConfigs,
     name: &str,
-) -> Result<Option<Proxy>, SyncError> {
+) -> Result<Option<Intercept>, SyncError> {
     let Some(url) = config.proxy.as_deref() else {
         return Ok(None);
     };
+    if UNPROXIED_HOSTS.contains(&&*parse_host(name)?.to_str()) {
+        return Ok(None);
+    }
     let target: Uri =
         (format!("https://{name}").parse()).map_err(|_| create_address_error(name))?;
     let match_proxy = |url: &str| {
@@ -179,16 +181,30 @@ fn find_proxy(
     if match_proxy("http://proxy.invalid").is_none() {
         return Ok(None);
     }
-    let create_error = || {
-        let host = target.host().unwrap_or(name).to_owned();
-        SyncError::Invalid(Cause::UnsupportedProxy { host })
+    let proxy =
+        match_proxy(url).filter(|proxy| matches!(proxy.uri().scheme_str(), Some("http" | "https")));
+    proxy.map(Some).ok_or_else(|| create_proxy_error(name))
+}
+
+fn create_proxy_error(name: &str) -> SyncError {
+    let host = name
+        .rsplit_once(':')
+        .map_or(name, |(host, _)| host)
+        .to_owned();
+    SyncError::Invalid(Cause::UnsupportedProxy { host })
+}
+
+fn find_proxy(
+    config: &ServerConfig,
+    tls: &mut TlsConfigs,
+    name: &str,
+) -> Result<Option<Proxy>, SyncError> {
+    let Some(proxy) = match_proxy(config, name)? else {
+        return Ok(None);
     };
-    let proxy = match_proxy(url).ok_or_else(create_error)?;
-    let uri = proxy.uri();
-    let (host, is_encrypted) = match (uri.host(), uri.scheme_str()) {
-        (Some(host), Some(scheme @ ("http" | "https"))) => (host, scheme == "https"),
-        _ => return Err(create_error()),
-    };
+    let (uri, create_error) = (proxy.uri(), || create_proxy_error(name));
+    let host = uri.host().ok_or_else(create_error)?;
+    let is_encrypted = uri.scheme_str() == Some("https");
     let name = match uri.authority().map(|authority| authority.as_str()) {
         Some(authority) if authority != host => authority.to_owned(),
         _ => format!("{host}:{}", if is_encrypted { 443 } else { 80 }),

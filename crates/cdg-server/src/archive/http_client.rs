@@ -10,7 +10,7 @@ use object_store::client::{
 use object_store::path::Path;
 
 use super::format::parse_name;
-use crate::https::configure_agent;
+use crate::https::{configure_agent, select_proxy};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A request fails after this time without progress.
@@ -45,7 +45,7 @@ impl BlockingClient {
             request.body().len().min(MAX_BUFFERED_BYTES) / MIN_UPLOAD_BYTES_PER_SECOND;
         let timeout = Some(IDLE_TIMEOUT + Duration::from_secs(upload_seconds as u64));
         let is_listing = (request.uri().query()).is_some_and(|query| query.contains("list-type="));
-        let request = self.0.configure_request(request);
+        let request = self.0.configure_request(select_proxy(&self.0, request)?);
         let request = request
             .timeout_per_read(timeout)
             .timeout_per_write(timeout)

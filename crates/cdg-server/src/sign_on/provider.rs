@@ -22,11 +22,13 @@ use serde::{Deserialize, Serialize};
 use super::attempt::Attempt;
 use super::settings::{Claims, check_url};
 use super::{SignOnError, SignOnSettings};
-use crate::https::configure_agent;
+use crate::https::{configure_agent, select_proxy};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each is requested unless the provider's list of scopes lacks it.
 const USUAL_SCOPES: [&str; 3] = ["email", "profile", "groups"];
+/// The fields of a token response that a sign-on uses. Providers give the others nonstandard types.
+const TOKEN_FIELDS: [&str; 3] = ["access_token", "token_type", "id_token"];
 
 /// The claims that the standard does not define, such as the groups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +95,7 @@ impl SyncHttpClient for HttpClient {
         check_url("the provider's endpoint", &url)?;
         let convert_error =
             |error| SignOnError::Unavailable(format!("cannot reach {url}: {error}"));
+        let request = select_proxy(&self.0, request).map_err(convert_error)?;
         let response = match request.body().is_empty() {
             true => self.0.run(request.map(drop)),
             false => self.0.run(request),
@@ -103,6 +106,16 @@ impl SyncHttpClient for HttpClient {
             body.read_to_vec().map_err(convert_error)?,
         ))
     }
+}
+
+fn remove_unused_token_fields(mut response: HttpResponse) -> HttpResponse {
+    if response.status().is_success()
+        && let Ok(mut fields) = serde_json::from_slice::<Claims>(response.body())
+    {
+        fields.retain(|name, _| TOKEN_FIELDS.contains(&name.as_str()));
+        *response.body_mut() = serde_json::to_vec(&fields).expect("JSON values are serializable");
+    }
+    response
 }
 
 /// The library's errors have their details in their sources.
@@ -181,13 +194,13 @@ impl<'a> Provider<'a> {
         request.url().0.into()
     }
 
-    /// Returns the claims of the ID token, completed by the UserInfo endpoint if it lacks a required one.
+    /// Returns the claims of the ID token, completed by the UserInfo endpoint.
     pub fn exchange_code(&self, attempt: &Attempt, code: String) -> Result<Claims, SignOnError> {
         let request = self.client.exchange_code(AuthorizationCode::new(code));
         let request = request.map_err(|error| SignOnError::Unavailable(error.to_string()))?;
         let response = request
             .set_pkce_verifier(attempt.derive_verifier())
-            .request(&self.http);
+            .request(&|request| self.http.call(request).map(remove_unused_token_fields));
         let response = response.map_err(|error| match error {
             RequestTokenError::ServerResponse(reason) => {
                 SignOnError::Refused(format!("the identity provider refused the code: {reason}"))
@@ -196,28 +209,42 @@ impl<'a> Provider<'a> {
         })?;
         let id_token = (response.id_token())
             .ok_or_else(|| SignOnError::Refused("the identity provider sent no ID token".into()))?;
-        let verified = id_token.claims(&self.client.id_token_verifier(), &attempt.derive_nonce());
+        let verifier = (self.client.id_token_verifier()).set_other_audience_verifier_fn(|_| true);
+        let verified = id_token.claims(&verifier, &attempt.derive_nonce());
         let verified = verified.map_err(|error| {
             SignOnError::Refused(format_error("the ID token is invalid", &error))
         })?;
-        let claims = convert_claims(verified);
-        let is_complete = [&self.settings.user_claim, &self.settings.groups_claim]
+        let client_id = &self.settings.client_id;
+        if verified
+            .audiences()
             .iter()
-            .all(|name| claims.contains_key(*name));
-        let subject = Some(verified.subject().clone());
-        match self
-            .client
-            .user_info(response.access_token().clone(), subject)
+            .any(|audience| **audience != *client_id)
+            && verified
+                .authorized_party()
+                .is_none_or(|party| **party != *client_id)
         {
-            Ok(request) if !is_complete => {
-                let user_info: UserInfoClaims<OtherClaims, CoreGenderClaim> = (request
-                    .request(&self.http))
-                .map_err(|error| {
-                    SignOnError::Unavailable(format_error("cannot read the user's claims", &error))
-                })?;
-                Ok(merge_claims(claims, convert_claims(&user_info)))
-            }
-            _ => Ok(claims),
+            return Err(SignOnError::Refused(format!(
+                "the ID token has several audiences, and its claim \"azp\" is not {client_id:?}"
+            )));
+        }
+        let claims = convert_claims(verified);
+        let is_complete = self.settings.has_required_claims(&claims);
+        let subject = Some(verified.subject().clone());
+        let request = (self.client).user_info(response.access_token().clone(), subject);
+        // UserInfo may mark an address as unverified, whatever the ID token has.
+        let is_needed = !is_complete || self.settings.has_email_names();
+        let Some(request) = request.ok().filter(|_| is_needed) else {
+            return Ok(claims);
+        };
+        let user_info: Result<UserInfoClaims<OtherClaims, CoreGenderClaim>, _> =
+            request.request(&self.http);
+        match user_info {
+            Ok(user_info) => Ok(merge_claims(claims, convert_claims(&user_info))),
+            Err(_) if is_complete => Ok(claims),
+            Err(error) => Err(SignOnError::Unavailable(format_error(
+                "cannot read the user's claims",
+                &error,
+            ))),
         }
     }
 }

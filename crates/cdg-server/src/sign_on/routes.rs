@@ -226,7 +226,16 @@ async fn finish_attempt(
             is_sign_on: true,
             ..TokenRecord::new(TokenHash::compute(&secret), identity, Some(lifetime))
         };
+        let hash = record.hash;
         let token = client.store_token(secret, record)?;
+        // A change of the settings commits before this read, or else its command lists the token.
+        if client.read_sign_on_settings()?.as_ref() != Some(&settings) {
+            // After a failure the record expires, and nobody has its secret.
+            client.revoke_tokens(&[hash]).ok();
+            let reason =
+                "an administrator has changed the sign-on settings; start the sign-on again";
+            return Err(SignOnError::Refused(reason.into()));
+        }
         let response = match destination {
             Destination::Viewer(location) => {
                 let fields =

@@ -15,7 +15,7 @@ const ALL_GROUPS: &str = "*";
 
 pub(super) type Claims = serde_json::Map<String, Value>;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct SignOnSettings {
     pub issuer: String,
     pub client_id: String,
@@ -61,6 +61,18 @@ impl SignOnSettings {
         format!("{}/sign-on/callback", self.viewer_url)
     }
 
+    /// Returns whether `claims` have all that decides the user's name, admission and roles.
+    pub(super) fn has_required_claims(&self, claims: &Claims) -> bool {
+        let needs_groups = self.group_roles.keys().any(|group| group != ALL_GROUPS);
+        claims.contains_key(&self.user_claim)
+            && (!needs_groups || claims.contains_key(&self.groups_claim))
+            && (!self.has_email_names() || claims.contains_key("email_verified"))
+    }
+
+    pub(super) fn has_email_names(&self) -> bool {
+        self.user_claim == "email"
+    }
+
     /// The user has the highest role that any of the groups has in each project.
     pub(super) fn create_identity(&self, claims: &Claims) -> Result<Identity, SignOnError> {
         let refuse = |reason| Err(SignOnError::Refused(reason));
@@ -76,7 +88,7 @@ impl SignOnSettings {
         {
             return refuse(format!("the user name {user:?} is invalid or reserved"));
         }
-        if self.user_claim == "email" && claims.get("email_verified") == Some(&Value::Bool(false)) {
+        if self.has_email_names() && claims.get("email_verified") == Some(&Value::Bool(false)) {
             return refuse(format!(
                 "the identity provider has not verified the address {user:?}"
             ));

@@ -12,6 +12,7 @@ use cdg_server::provision::{ClusterDirectory, NodeLocation};
 use cdg_sync::SyncError;
 
 use super::connection::ConnectionArguments;
+use super::rotation::check_cluster_secret;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Shorter than the time for which one request to force recovery stays in effect.
@@ -158,12 +159,13 @@ fn rewrite_member_files(
     Ok(())
 }
 
-/// A member accepts the token of `directory` without a record, so it must not be a replaced one.
+/// A member accepts the token of `directory` without a record, so neither it nor the secret may be a replaced one.
 fn check_admin_token(
     directory: &ClusterDirectory,
     connection: &ConnectionArguments,
     read_status: fn(&mut AdminClient) -> Result<ClusterStatus, SyncError>,
 ) -> Result<ClusterStatus> {
+    check_cluster_secret(directory, connection)?;
     let mut config = connection.load_config()?;
     config.token = directory.read_client_token()?;
     match read_status(&mut AdminClient::new(config, connection.timeout)?) {

@@ -9,7 +9,6 @@ use cdg_server::AdminTokenRecord;
 use cdg_server::admin::AdminClient;
 use cdg_server::provision::ClusterDirectory;
 use cdg_sync::SyncError;
-use cdg_wire::split_token;
 
 use super::connection::ConnectionArguments;
 
@@ -40,7 +39,7 @@ pub fn rotate_admin_token(arguments: AdminTokenArguments) -> Result<()> {
         ClusterDirectory::open(&arguments.cluster_dir)?,
         arguments.connection,
     );
-    let config = create_node_config(&connection, &directory.derive_node_token()?)?;
+    let config = connection.load_node_config(&directory, &directory.derive_node_token()?)?;
     let mut client = AdminClient::new(config, connection.timeout)?;
     let status = (client.read_membership()).with_context(|| {
         format!(
@@ -50,7 +49,11 @@ pub fn rotate_admin_token(arguments: AdminTokenArguments) -> Result<()> {
     })?;
     directory.check_cluster(&status)?;
     directory.update_members(&status)?;
-    let token = client.rotate_admin_token(directory.read_admin_record()?.generation)?;
+    let min_generation = match directory.get_admin_token_path().try_exists()? {
+        true => directory.read_admin_record()?.generation,
+        false => 0,
+    };
+    let token = client.rotate_admin_token(min_generation)?;
     let record = AdminTokenRecord::from_token(&token);
     ensure!(
         client.read_admin_record()? == Some(record),
@@ -91,8 +94,10 @@ pub fn rotate_secret(arguments: Arguments) -> Result<()> {
         })?;
         "The old secret then gives no access."
     } else {
+        check_cluster_secret(&directory, &connection)?;
+        let mut config = connection.load_node_config(&directory, "")?;
         directory.begin_secret_rotation(|node_token| -> Result<bool> {
-            let config = create_node_config(&connection, &node_token)?;
+            config.token.insert_str(0, &node_token);
             Ok(is_token_accepted(config, connection.timeout)?)
         })?;
         "Then repeat this command with --finish."
@@ -104,11 +109,18 @@ pub fn rotate_secret(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn create_node_config(connection: &ConnectionArguments, node_token: &str) -> Result<ServerConfig> {
-    let mut config = connection.load_config()?;
-    let secret_length = split_token(&config.token).0.len();
-    config.token.replace_range(..secret_length, node_token);
-    Ok(config)
+/// Fails if the cluster has replaced the secret of `directory`, whose files could then not join it.
+pub(super) fn check_cluster_secret(
+    directory: &ClusterDirectory,
+    connection: &ConnectionArguments,
+) -> Result<()> {
+    let config = connection.load_node_config(directory, &directory.derive_node_token()?)?;
+    ensure!(
+        is_token_accepted(config, connection.timeout)?,
+        "the cluster refuses the secret of this directory, which predates a rotation; copy a running node's secret.toml to {}",
+        directory.get_secret_path().display()
+    );
+    Ok(())
 }
 
 fn check_nodes(

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use cdg_server::bootstrap::{bootstrap_cluster, prepare_start};
 use cdg_server::config::{Config, LogConfig, LogFormat};
+use cdg_server::mounted_secret::mirror_reloaded_files;
 use cdg_server::provision::ClusterDirectory;
 use cdg_server::site::{SiteConfig, run_site_node};
 use cdg_server::{NodeAddress, WorkerCommandFactory};
@@ -119,10 +120,15 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
     } else {
         let config = Config::load(&config_path)?;
         install_logger(&config.log)?;
-        let config = match &arguments.cluster_dir {
-            Some(path) => {
-                let restored_bytes =
-                    ClusterDirectory::open(path)?.get_restored_bytes(config.node_id);
+        let config = match arguments.cluster_dir.zip(arguments.node_dir) {
+            Some((path, node_directory)) => {
+                let directory = ClusterDirectory::open(&path)?;
+                let restored_bytes = directory.get_restored_bytes(config.node_id);
+                let tls_mode = directory.get_tls_mode();
+                drop(directory);
+                std::thread::Builder::new()
+                    .spawn(move || mirror_reloaded_files(&path, &node_directory, tls_mode))
+                    .context("failed to start a thread")?;
                 wait_for_cluster(&config_path, restored_bytes, &mut stop_signal)?
             }
             None => Some(config),

@@ -102,8 +102,9 @@ impl EnableArguments {
         let read_file = |path: &Path| -> Result<String> {
             let text =
                 std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-            ensure!(!text.trim().is_empty(), "{path:?} is empty");
-            Ok(text.trim().to_owned())
+            let text = text.trim_start_matches('\u{feff}').trim();
+            ensure!(!text.is_empty(), "{path:?} is empty");
+            Ok(text.to_owned())
         };
         let mut group_roles = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (group, project, role) in self.roles {
