@@ -30,6 +30,22 @@ Blobs are shared, and are read by their IDs, so a thread's state cannot protect 
 It does not erase the match, because the scan of a thread must still find the text there to give that thread its redaction. For the same reason the sweep only waits for
 such a blob, and the command erases those that no thread names.
 
+## A fingerprint in only some shards
+
+The command writes the fingerprint to each shard separately. If it fails in between, the shard of a blob withholds that blob, while the shard of its thread
+starts no scan. The options were compared on paper.
+
+| Option | Outcome |
+| --- | --- |
+| A record of the unfinished change in shard 0 | It is a new record, and needs the text, which is never stored. |
+| The sweep erases the blob after a timeout | A later scan no longer finds the text, and a replacement that reuses its characters would change. |
+| Copy the stored fingerprint to the other shards | It bypasses the host, which starts the sweep and drops its cached fingerprints. |
+| **The waiting sweep recovers the text from the blob, and repeats the command's requests** | Built. It works with release 0.4 in the cluster, where the author is `node`. |
+
+The node reads the text's state in every shard twice, 3 s apart, and writes only if both readings agree and each revision still holds. The state with the highest
+revision wins, so an interrupted `--allow` is completed too. Shards that disagree while no blob waits stay as they are: their command has reported its failure.
+A blob that no thread names still waits for the command.
+
 ## What failed
 
 - The first version closed a waiting session with its reason, and the client forgot that reason when the next session opened. A timeout then named no cause. The client now keeps it.
@@ -68,7 +84,7 @@ One run for each size, with `--no-wait`.
 - If an imported file has the text, the command first searches the project for replacements that reuse its characters. That now ends after 20 s, and the command then exits with 1.
 - Without `--no-wait`, the command keeps the name of each searched thread, about 300 B.
 - The parts of a text of over 192 KiB get their fingerprints one search after the other, unless `--no-wait` is given.
-- Blobs in format 1 are served unsearched until their migration. A viewer that is cut off from the host keeps showing what it has.
+- Blobs in format 1 are served unsearched until their migration.
 - A blob is rewritten and hashed once for each 256 occurrences. With 20,000 in 0.8 MB the sweep took 9 s, and with 100,000 in 4 MB 53 s, while other threads synced within 30 ms.
   With 300,000 in 5 MB it had not ended after 90 s. Its thread is withheld meanwhile.
 - The fault harness has no check for the first stage.

@@ -1,8 +1,6 @@
 # The audit log attributes a user's redaction to "node" in every thread that their repository lacks
-- Status: open
+- Status: fixed
 - Kind: security
-- Known issue: The audit log attributes a user's redaction to "node" in every thread that their repository lacks
-- Advice: Match those events to the user's other `redact` events by their time
 - Scripts: `audit_names_node_for_users_redaction`
 - Finder: a model that tested secrets and access
 - Trigger: Bob runs `cdg redact --text TEXT`, with or without `--no-wait`. Only Alice's thread has the text, and his repository lacks that thread.
@@ -10,5 +8,5 @@
 - Expected: A `redact` event of `bob`.
 - Cause: crates/cdg-host/src/shard_host/uploads.rs:179 names the uploader. The scan worker uploads with the node's token (crates/cdg-server/src/redaction/worker.rs:57), and names the user only as the author (line 135). Read.
 - Elsewhere: setting a fingerprint and `--allow` write no event either (observed).
-- Fix: None yet.
-- Test: the scenario, an expected failure
+- Fix: The events of an upload by the scan worker name the authors of its redactions, which are the users who requested them. Setting a fingerprint and `--allow` still have no event of their own.
+- Test: the scenario

@@ -1,8 +1,6 @@
 # `cdg audit --until DATE` omits that day, so the audit of one day is empty
-- Status: open
+- Status: fixed
 - Kind: wrong answers
-- Known issue: `cdg audit --until DATE` omits that day, so the audit of one day is empty
-- Advice: Give `--until` a time, or the next day
 - Scripts: `audit_of_one_day_is_empty`
 - Finder: a model that tested the cluster
 - Trigger: `cdg audit --since DATE --until DATE` after an upload on that day. Plain use.
@@ -10,5 +8,5 @@
 - Expected: That day's events, or an error.
 - Cause: crates/cdg/src/cluster/search.rs:78 parses a date as local midnight for both bounds (read).
 - Elsewhere: Other users of `parse_time_ms`. Also, the table prints UTC while a time without `Z` is local: in New York, `--since` with a printed time but no `Z` hides that event.
-- Fix: None yet.
-- Test: the scenario, an expected failure
+- Fix: A date in `--until` means the end of that day, also in `cdg search` and `cdg threads`.
+- Test: the scenario

@@ -280,6 +280,12 @@ impl FingerprintSet {
         key.first() == Some(&KEY_PREFIX) && !is_sweep_key(key)
     }
 
+    /// Returns the project of a fingerprint's `key`, and `None` for any other key.
+    pub fn parse_project(key: &[u8]) -> Option<&str> {
+        let scope = Self::is_storage_key(key).then(|| &key[1..])?;
+        str::from_utf8(scope.split(is_key_separator).next()?).ok()
+    }
+
     pub fn read(
         reader: &mut dyn ShardReader,
         shard: ShardId,
@@ -406,7 +412,7 @@ impl FingerprintSet {
 
     /// Returns each fingerprinted text that `content` has in some encoding, with the user who
     /// redacted it. With `is_text`, `content` is UTF-8.
-    pub(crate) fn recover_texts(
+    pub fn recover_texts(
         &self,
         cluster: &ClusterId,
         content: &[u8],
@@ -476,6 +482,36 @@ impl FingerprintSet {
                 }
             }
         }
+    }
+}
+
+/// What one shard stores about a text, as a fingerprint of a whole project.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FingerprintState {
+    /// The revision that a change must expect.
+    pub revision: u64,
+    pub is_active: bool,
+    /// Unlike an absent or expired fingerprint.
+    pub is_removed: bool,
+}
+
+impl FingerprintState {
+    pub fn read(
+        reader: &mut dyn ShardReader,
+        shard: ShardId,
+        (project, text): (&str, &str),
+        cluster: &ClusterId,
+        unix_ms: u64,
+    ) -> Result<Self, ReadError> {
+        let hash = compute_text_hash(cluster, text.as_bytes());
+        let (mut stored, _) = read_fingerprints(reader, shard, project, false)?;
+        stored.retain(|other| other.hash == hash);
+        let of_project = stored.iter().find(|other| other.thread.is_none());
+        Ok(Self {
+            revision: stored.iter().map(|other| other.revision).max().unwrap_or(0),
+            is_active: of_project.is_some_and(|other| other.expiry_ms > unix_ms),
+            is_removed: of_project.is_some_and(|other| other.expiry_ms == 0),
+        })
     }
 }
 

@@ -67,7 +67,7 @@ pub use self::blobs::{
 };
 pub use self::config::{HostConfig, HostMetrics};
 pub use self::disk_headroom::DiskHeadroom;
-pub use self::fingerprints::FingerprintSet;
+pub use self::fingerprints::{FingerprintSet, FingerprintState};
 pub use self::jobs::WORKER_COUNT;
 pub use self::keys::{ERASURE_VERSION_KEY, build_catalog_key, parse_thread_name};
 pub use self::late_redactions::{append_late_redactions, find_redacted_thread};

@@ -13,7 +13,8 @@ pub struct ThreadChanges {
     /// The shards that may have changed in any way.
     pub replaced_shards: BTreeSet<ShardId>,
     pub written_bytes: usize,
-    pub has_fingerprint_changes: bool,
+    /// The projects whose fingerprints have changed.
+    pub fingerprint_projects: BTreeSet<String>,
 }
 
 impl ThreadChanges {
@@ -25,12 +26,15 @@ impl ThreadChanges {
         }
         self.replaced_shards.append(&mut later.replaced_shards);
         self.written_bytes += later.written_bytes;
-        self.has_fingerprint_changes |= later.has_fingerprint_changes;
+        self.fingerprint_projects
+            .append(&mut later.fingerprint_projects);
     }
 
     pub(crate) fn record_put(&mut self, key: &[u8], value: &[u8]) {
         self.written_bytes += value.len();
-        self.has_fingerprint_changes |= FingerprintSet::is_storage_key(key);
+        if let Some(project) = FingerprintSet::parse_project(key) {
+            self.fingerprint_projects.insert(project.to_owned());
+        }
         if let Some((thread, revision)) = ThreadRevision::parse_put(key, value) {
             match self.threads.get_mut(thread) {
                 Some(known) => known.merge(revision),

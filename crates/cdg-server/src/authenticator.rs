@@ -15,7 +15,7 @@ use bytes::Bytes;
 use cdg_client::sync::ServerConfig;
 use cdg_sync::SyncError;
 use cdg_wire::negotiation::ClusterHash;
-use cdg_wire::{AccessRole, Identity, NODE_USER, Refusal, ThreadName};
+use cdg_wire::{ALL_PROJECTS, AccessRole, Identity, Refusal, ThreadName};
 use parking_lot::RwLock;
 use tokio_util::sync::CancellationToken;
 
@@ -177,7 +177,10 @@ impl Authenticator {
         let drill_token = token.strip_prefix(DRILL_TOKEN_PREFIX);
         let token = drill_token.unwrap_or(token);
         let credential = self.verifiers.verify_token(token);
-        let is_node = matches!(credential, Ok(Credential::Node | Credential::Scanner));
+        let is_node = matches!(
+            credential,
+            Ok(Credential::Node | Credential::Scanner | Credential::Impersonation(_))
+        );
         // The refusal is temporary, so that the client continues with its other servers.
         if self.is_drill != drill_token.is_some() && !is_node {
             return Err(create_retry_refusal(match self.is_drill {
@@ -189,9 +192,15 @@ impl Authenticator {
                 ),
             }));
         }
+        // A node that the cluster does not confirm may have a replaced secret, so its refusal is temporary.
+        if credential.is_err() && !self.cache.read().is_younger_than(CACHE_LIFETIME) {
+            self.refresh_cache().await?;
+        }
         let (claims, thread) = match credential.map_err(|reason| self.refuse_token(reason))? {
-            Credential::Node => {
-                return Ok(Grant::new_permanent(Identity::new_admin(NODE_USER).into()));
+            Credential::Node => return Ok(Grant::new_permanent(Identity::new_node().into())),
+            Credential::Impersonation(user) => {
+                let roles = [(ALL_PROJECTS.to_owned(), AccessRole::Write)].into();
+                return Ok(Grant::new_permanent(Identity { user, roles }.into()));
             }
             Credential::Scanner => return Ok(Grant::new_permanent(Identity::new_scanner().into())),
             Credential::Stored { hash, advice } => {

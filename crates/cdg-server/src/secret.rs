@@ -14,6 +14,8 @@ pub const DRILL_TOKEN_PREFIX: &str = "drill-";
 const NODE_TOKEN_SEPARATOR: &str = "+";
 /// Follows the node token of a scan worker. To release 0.3.1 it is a second token, which it ignores.
 pub(crate) const SCANNER_TOKEN_SUFFIX: &str = "+scanner";
+/// Follows the node token, and precedes in hexadecimal the user for whom the node acts. Release 0.4 ignores it.
+pub(crate) const USER_TOKEN_INFIX: &str = "+user=";
 
 /// The key whose possession makes a process a member of the cluster. It is never transmitted.
 #[derive(Clone, Serialize, Deserialize)]

@@ -1,16 +1,20 @@
 //! Recognizes each kind of token from its text alone. A new kind of credential is a new [`TokenVerifier`].
 
+use std::sync::Arc;
+
 use cdg_wire::ThreadName;
 
 use crate::TokenHash;
 use crate::delegated_tokens::{Claims, TokenSigner};
-use crate::secret::{MemberSecrets, SCANNER_TOKEN_SUFFIX, SIGN_ON_TOKEN_PREFIX};
+use crate::secret::{MemberSecrets, SCANNER_TOKEN_SUFFIX, SIGN_ON_TOKEN_PREFIX, USER_TOKEN_INFIX};
 
 /// What a token proves.
 pub(crate) enum Credential {
     Node,
     /// The scan worker of a node.
     Scanner,
+    /// A node that completes a write of this user.
+    Impersonation(Arc<str>),
     /// It has the access of the stored or configured token with `hash`, if that is valid.
     Stored {
         hash: TokenHash,
@@ -30,9 +34,13 @@ struct NodeTokens(Vec<TokenHash>);
 
 impl TokenVerifier for NodeTokens {
     fn verify_token(&self, token: &str) -> Option<Result<Credential, &'static str>> {
-        let (token, credential) = match token.strip_suffix(SCANNER_TOKEN_SUFFIX) {
-            Some(token) => (token, Credential::Scanner),
-            None => (token, Credential::Node),
+        let (token, credential) = if let Some(token) = token.strip_suffix(SCANNER_TOKEN_SUFFIX) {
+            (token, Credential::Scanner)
+        } else if let Some((token, user)) = token.split_once(USER_TOKEN_INFIX) {
+            let user = String::from_utf8(hex::decode(user).ok()?).ok()?;
+            (token, Credential::Impersonation(user.into()))
+        } else {
+            (token, Credential::Node)
         };
         let mut hashes = TokenHash::compute_alternatives(token);
         hashes

@@ -21,6 +21,8 @@ pub const DELEGATED_TOKEN_PREFIX: &str = "cdg_d1_";
 
 /// The user of the requests that a node makes on its own behalf.
 pub const NODE_USER: &str = "node";
+/// The key of a role that marks a node. Only the node token has it, whatever a user's name is.
+const NODE_KEY: &str = "\0node";
 /// The key of a role that marks the scan worker. No project has this name.
 const SCANNER_KEY: &str = "\0scanner";
 
@@ -103,9 +105,16 @@ impl Identity {
         }
     }
 
+    /// Returns the identity of the node token.
+    pub fn new_node() -> Self {
+        let mut identity = Self::new_admin(NODE_USER);
+        identity.roles.insert(NODE_KEY.into(), AccessRole::Read);
+        identity
+    }
+
     /// Returns the identity of a node's scan worker, which also reads what waits for a scan.
     pub fn new_scanner() -> Self {
-        let mut identity = Self::new_admin(NODE_USER);
+        let mut identity = Self::new_node();
         identity.roles.insert(SCANNER_KEY.into(), AccessRole::Read);
         identity
     }
@@ -115,7 +124,7 @@ impl Identity {
     }
 
     pub fn is_node(&self) -> bool {
-        &*self.user == NODE_USER && self.has_role(ALL_PROJECTS, AccessRole::Admin)
+        self.roles.contains_key(NODE_KEY)
     }
 
     pub fn has_role(&self, project: &str, role: AccessRole) -> bool {
@@ -135,6 +144,11 @@ impl Identity {
             self.user
         )))
     }
+}
+
+/// Returns whether two names denote one user. The letter case of an email address does not count.
+pub fn is_same_user(name: &str, other: &str) -> bool {
+    name == other || name.contains('@') && name.to_lowercase() == other.to_lowercase()
 }
 
 /// Splits `SECRET` or `SECRET.PIN`. Only the secret is sent to the server.

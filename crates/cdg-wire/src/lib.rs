@@ -40,7 +40,7 @@ mod version;
 
 pub use access::{
     ALL_PROJECTS, AccessRole, DELEGATED_TOKEN_PREFIX, Identity, NODE_USER, compute_certificate_pin,
-    split_token,
+    is_same_user, split_token,
 };
 pub use blobs::{BLOB_PIECE_BYTES, BlobOperation, BlobPiece, BlobRedaction, BlobResult};
 pub use client_frame::{

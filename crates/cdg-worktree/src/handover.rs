@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use cdg_client::holds::is_held_branch;
 use cdg_client::sync::SyncReport;
-use cdg_client::{Replica, Store};
+use cdg_client::{Authorship, Replica, Store};
 use cdg_core::MAIN_BRANCH;
 use cdg_delta::{Operation, Role};
 use cdg_graph::DeltaId;
@@ -195,7 +195,10 @@ pub(crate) fn take_handover(layout: &Layout, conversation: &str) -> Result<Optio
             } else {
                 ""
             };
-            let line = json!({ "id": message.message, "role": role, "author": message.author, "text": format!("{text}{suffix}") }).to_string();
+            let fields = json!({ "id": message.message, "role": role, "author": message.author, "text": format!("{text}{suffix}") });
+            let authorship =
+                Authorship::read_message(document, message.message, message.author.clone())?;
+            let line = json!(authorship.annotate_value(fields)).to_string();
             if byte_count + line.len() > MAX_CONTEXT_BYTES {
                 break;
             }

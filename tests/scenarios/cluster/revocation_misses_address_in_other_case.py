@@ -6,7 +6,6 @@ The provider has changed the spelling of one account's address. --control keeps 
 # /// cases
 # default.duration_s = 9
 # default.needs = ["openssl"]
-# default.failure = 'got status 0, and 1 of 2 tokens still valid'
 # ///
 
 from support.case import IS_CONTROL, run_check

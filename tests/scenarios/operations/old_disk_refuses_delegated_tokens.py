@@ -5,7 +5,7 @@ That node starts on a snapshot of its directory from before the rotation.
 """
 
 # /// cases
-# default = { duration_s = 20, failure = 'got ..user.: \[\], .*the delegated token is damaged' }
+# default = { duration_s = 20 }
 # ///
 
 import shutil

@@ -7,8 +7,8 @@ no_wait: he passes --no-wait.
 """
 
 # /// cases
-# default = { duration_s = 5, failure = 'got \[.node.\]' }
-# no_wait = { duration_s = 5, failure = 'got \[.node.\]' }
+# default = { duration_s = 5 }
+# no_wait = { duration_s = 5 }
 # ///
 
 import sys

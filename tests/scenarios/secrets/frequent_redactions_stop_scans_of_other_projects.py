@@ -9,10 +9,8 @@ that follows the upload must erase it.
 """
 
 # /// cases
-# default = { duration_s = 45, failure = 'got ..is_redacted.: False', intermittent = true }
+# default = { duration_s = 45 }
 # typed_copy.duration_s = 45
-# typed_copy.failure = 'got ..new_replica_has_secret.: True'
-# typed_copy.intermittent = true
 # ///
 
 import sys

@@ -5,7 +5,7 @@ command may refuse that name. The control names the user "operator".
 """
 
 # /// cases
-# default = { duration_s = 12, failure = 'got \[\]$' }
+# default = { duration_s = 12 }
 # ///
 
 from support.case import IS_CONTROL, ROOT, run_comparison, wait_until

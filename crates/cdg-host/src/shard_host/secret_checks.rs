@@ -172,12 +172,12 @@ impl ShardHost {
         let mut runs =
             redactions.split_off(redactions.len().saturating_sub(MAX_ENTRY_REDACTION_COUNT));
         runs.retain(|run| thread.index.get_length(run.header.id.actor) == 0);
-        let (id, user) = (session.thread, session.identity.user.clone());
+        let (id, identity) = (session.thread, session.identity.clone());
         if !runs.is_empty() {
             let own_item = upload.get_item();
             self.erase_unfinished_items(context, id, |item, _| Some(item) != own_item);
             let candidate = Candidate::new(ValidUpload::from_runs(runs)?);
-            self.append_candidate(context, id, candidate, user, None);
+            self.append_candidate(context, id, candidate, &identity, None);
         }
         self.wait_for_commit(
             context,

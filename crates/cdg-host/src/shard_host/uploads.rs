@@ -1,6 +1,6 @@
 //! The validation of an upload, and its proposal as the next entry of the log.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use cdg_delta::Chunk;
 use cdg_wire::{
@@ -137,15 +137,18 @@ impl ShardHost {
             self.block_steps(connection)?;
             return context.queue_client_read(shard, connection, ClientRead::Refusal(refusal));
         }
-        let (id, user, is_whole) = (
-            session.thread,
-            session.identity.user.clone(),
-            candidate.is_whole,
-        );
+        let (id, identity, is_whole) =
+            (session.thread, session.identity.clone(), candidate.is_whole);
         if !summary.redactions.is_empty() {
             self.erase_unfinished_items(context, id, |item, _| Some(item) != candidate.item);
         }
-        self.append_candidate(context, id, candidate, user, is_whole.then_some(connection));
+        self.append_candidate(
+            context,
+            id,
+            candidate,
+            &identity,
+            is_whole.then_some(connection),
+        );
         if is_whole {
             Ok(())
         } else {
@@ -159,10 +162,10 @@ impl ShardHost {
         context: &mut Context,
         id: ThreadId,
         candidate: Candidate,
-        user: Arc<str>,
+        identity: &cdg_wire::Identity,
         connection: Option<ConnectionId>,
     ) {
-        let unix_ms = context.get_unix_ms();
+        let (user, unix_ms) = (identity.user.clone(), context.get_unix_ms());
         let (thread, upload, mut batch) = (
             &mut self.threads[id],
             candidate.upload,
@@ -179,11 +182,33 @@ impl ShardHost {
                 .items
                 .finish_item(&mut batch, &thread.name, item, thread.index.end.offset);
         }
-        if !redactions.is_empty() {
-            context.write_audit_event(&mut batch, user.clone(), AuditAction::Redact, &thread.name);
+        // The scan worker names as its authors the users who have requested the redactions.
+        let mut authors = BTreeSet::new();
+        if identity.is_scanner() {
+            authors.extend(redactions.iter().map(|run| &run.header.author));
         }
-        if thread.audited_writers.insert_user(&user, unix_ms) {
-            context.write_audit_event(&mut batch, user.clone(), AuditAction::Write, &thread.name);
+        for user in authors
+            .is_empty()
+            .then_some(&user)
+            .into_iter()
+            .chain(authors)
+        {
+            if !redactions.is_empty() {
+                context.write_audit_event(
+                    &mut batch,
+                    user.clone(),
+                    AuditAction::Redact,
+                    &thread.name,
+                );
+            }
+            if thread.audited_writers.insert_user(user, unix_ms) {
+                context.write_audit_event(
+                    &mut batch,
+                    user.clone(),
+                    AuditAction::Write,
+                    &thread.name,
+                );
+            }
         }
         let user = UploaderRecord::new(user);
         let uploaders = Uploaders::from_records(&ranges, candidate.former_uploaders, &user);

@@ -465,17 +465,16 @@ impl World {
                 match frame {
                     ClientFrame::Hello { token, version } => {
                         let (user, role) = token.split_once(':').unwrap();
-                        let project = match user {
-                            cdg_wire::NODE_USER => cdg_wire::ALL_PROJECTS,
-                            _ => "project",
+                        let identity = match user {
+                            cdg_wire::NODE_USER => Identity::new_node(),
+                            _ => Identity {
+                                user: user.into(),
+                                roles: [("project".to_owned(), role.parse().unwrap())].into(),
+                            },
                         };
-                        let roles = [(project.to_owned(), role.parse().unwrap())].into();
                         host.handle_connect(
                             id,
-                            Arc::new(Identity {
-                                user: user.into(),
-                                roles,
-                            }),
+                            Arc::new(identity),
                             (pipe.client)
                                 .map_or(version, |(replica, _)| self.replicas[replica].version),
                         );

@@ -4,6 +4,7 @@
 
 mod client;
 mod membership;
+mod remote_shard;
 mod request;
 mod scan;
 mod service;
@@ -11,6 +12,7 @@ mod service;
 pub use client::AdminClient;
 pub(crate) use client::create_decode_error;
 pub(crate) use client::encode_request;
+pub(crate) use remote_shard::RemoteShard;
 pub(crate) use request::AdminRequest;
 pub(crate) use scan::{KnownContent, MAX_PAGE_BYTES, PageDigest, ScanPage, ScanRequest};
 pub(crate) use service::AdminService;

@@ -204,6 +204,9 @@ impl AdminService {
                     append_certificate_pin(delegated.token, self.certificate_pin.clone());
                 encode_json(delegated)
             }
+            AdminRequest::PutToken(record) if record.identity.is_node() => Err(Refusal::Invalid(
+                "a stored token cannot have the identity of a node".into(),
+            )),
             AdminRequest::PutToken(record) => {
                 let mut batch = tokens::create_put_batch(&record);
                 if let Some(copy) = self.authenticator.copy_tokens(record.is_sign_on) {

@@ -51,7 +51,9 @@ impl AuditFilter {
     /// `event` is in one of [`Self::get_hours`].
     fn matches_event(&self, event: &AuditEvent) -> bool {
         let period = self.since_ms.unwrap_or(0)..=self.until_ms.unwrap_or(u64::MAX);
-        self.user.as_ref().is_none_or(|user| *user == *event.user)
+        self.user
+            .as_ref()
+            .is_none_or(|user| cdg_wire::is_same_user(user, &event.user))
             && (self.thread.is_none() || event.thread.is_none() || self.thread == event.thread)
             && (!event.action.is_erasure() || period.contains(&event.time_ms))
     }

@@ -8,7 +8,6 @@
 //! Invariant: a copy is deleted only after the cluster has acknowledged all that it lacked of it.
 
 mod blobs;
-mod remote_shard;
 mod upload;
 
 use std::fs;

@@ -18,9 +18,8 @@ use cdg_wire::{DeltaRange, ThreadName};
 
 use super::Result;
 use super::blobs::upload_blobs;
-use super::remote_shard::RemoteShard;
 use crate::TokenHash;
-use crate::admin::AdminClient;
+use crate::admin::{AdminClient, RemoteShard};
 use crate::config::Config;
 use crate::tokens::REVOCATION_KEYS;
 

@@ -1,7 +1,7 @@
 //! Keeps the threads of the shards that this node leads free of fingerprinted texts.
 //!
-//! A new leader, or one whose fingerprints have changed, starts [a pass](super::sweep) over each project
-//! that has some. That resumes an interrupted search. Afterwards it queues each thread that changes.
+//! A new leader starts [a pass](super::sweep) over each project that has fingerprints, which resumes an
+//! interrupted search. A change of them starts one over that project only. Afterwards it queues each thread that changes.
 //!
 //! Threads with objects have their own worker, so that no other waits for the bucket.
 
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use cdg_host::FingerprintSet;
 use cdg_node::ThreadChanges;
-use cdg_wire::{Refusal, ShardId, ThreadName, get_thread_shard};
+use cdg_wire::{ShardId, ThreadName, get_thread_shard};
 use parking_lot::Mutex;
 
 use super::scanner::{ScanContext, Scanner, get_unix_ms};
@@ -39,6 +39,8 @@ struct Schedule {
     /// The shards that this node leads, and whose passes have started.
     listed_shards: BTreeSet<ShardId>,
     projects: BTreeMap<String, ProjectQueue>,
+    /// The projects whose fingerprints have changed since the start of their passes.
+    changed_projects: BTreeSet<String>,
     /// The time before which each recently scanned thread is not due.
     cooldowns: HashMap<ThreadName, Instant>,
     /// Projects take turns.
@@ -145,10 +147,7 @@ impl BackgroundScan {
         *self.node_idle_time.lock() = Some(node_idle_time);
         let (mut schedule, now) = (self.schedule.lock(), Instant::now());
         (schedule.listed_shards).retain(|shard| !changes.replaced_shards.contains(shard));
-        if changes.has_fingerprint_changes {
-            schedule.listed_shards.clear();
-            schedule.projects.clear();
-        }
+        (schedule.changed_projects).extend(changes.fingerprint_projects.iter().cloned());
         if !schedule.projects.is_empty() {
             let threads = changes.threads.keys().filter_map(|name| name.parse().ok());
             threads.for_each(|thread| schedule.add_change(thread, now));
@@ -247,28 +246,32 @@ impl BackgroundScan {
         let listed_shards =
             std::mem::replace(&mut self.schedule.lock().listed_shards, led_shards.clone());
         passes.retain_shards(&led_shards);
-        for shard in &led_shards - &listed_shards {
-            if self.list_shard(context, passes, shard).await.is_err() {
-                self.schedule.lock().listed_shards.remove(&shard);
+        let changed_projects = std::mem::take(&mut self.schedule.lock().changed_projects);
+        let mut ended_projects = changed_projects.clone();
+        for shard in led_shards {
+            let is_new = !listed_shards.contains(&shard);
+            if !is_new && changed_projects.is_empty() {
+                continue;
+            }
+            let projects = context.inbox.read_shard(shard, move |reader| {
+                FingerprintSet::list_projects(reader, shard, get_unix_ms())
+            });
+            let (projects, mut schedule) = (projects.await, self.schedule.lock());
+            let Ok(mut projects) = projects else {
+                schedule.listed_shards.remove(&shard);
+                continue;
+            };
+            projects.retain(|project| is_new || changed_projects.contains(project));
+            for project in projects {
+                // From here on changes are queued, so none falls between them and the pass.
+                if is_new || !schedule.projects.contains_key(&project) {
+                    schedule.add_project(&project, Instant::now());
+                }
+                passes.start_pass(&project, shard);
+                ended_projects.remove(&project);
             }
         }
-    }
-
-    async fn list_shard(
-        &self,
-        context: &ScanContext,
-        passes: &mut Passes,
-        shard: ShardId,
-    ) -> Result<(), Refusal> {
-        let projects = context.inbox.read_shard(shard, move |reader| {
-            FingerprintSet::list_projects(reader, shard, get_unix_ms())
-        });
-        for project in projects.await? {
-            // From here on changes are queued, so none falls between them and the pass.
-            self.schedule.lock().add_project(&project, Instant::now());
-            passes.start_pass(&project, shard);
-        }
-        Ok(())
+        (self.schedule.lock().projects).retain(|project, _| !ended_projects.contains(project));
     }
 }
 

@@ -15,6 +15,7 @@ mod background;
 mod blobs;
 mod client;
 mod on_demand;
+mod partial_changes;
 mod scanner;
 mod searches;
 mod service;

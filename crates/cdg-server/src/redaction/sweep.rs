@@ -5,6 +5,7 @@
 //! not restart a running pass, so frequent ones starve no thread.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cdg_delta::encodings::MAX_ENCODING_FACTOR;
@@ -14,6 +15,7 @@ use cdg_host::{BlobWindow, FingerprintSet, ScanState, StoredBlob, Sweep, fold_ne
 use cdg_node::ShardRequest;
 use cdg_wire::{ClusterId, Refusal, ShardId, ThreadName};
 
+use super::partial_changes::Repairs;
 use super::scanner::{ScanContext, get_unix_ms};
 
 const BLOB_PAGE_BYTES: usize = 4 << 20;
@@ -45,6 +47,8 @@ enum Step {
     Continue(Vec<(u64, ThreadName)>),
     /// The same, after the last page. Only a sweep has more to do.
     EndPass(Vec<(u64, ThreadName)>),
+    /// A blob still has these texts, each with the user who redacted it.
+    WaitForBlob(BTreeMap<String, Arc<str>>),
     FinishSweep(Sweep),
 }
 
@@ -81,11 +85,13 @@ impl Pass {
             (Cursor::Threads(after), _) => self.read_threads(reader, (project, shard), &after),
             (Cursor::Blobs(after), Some(sweep)) if !self.needs_repetition => {
                 let overlap_bytes = MAX_ENCODING_FACTOR * set.get_max_text_bytes().unwrap_or(0);
-                let check_window = |blob: &mut StoredBlob<bool>, window: &BlobWindow| {
-                    blob.content = blob.content
-                        || (set.has_erasable_text(cluster, &window.content)
-                            && !(window.is_whole_blob
-                                && decode_manifest_part(&window.content).is_ok()));
+                let check_window = |blob: &mut StoredBlob<BTreeMap<_, _>>, window: &BlobWindow| {
+                    if blob.content.is_empty()
+                        && set.has_erasable_text(cluster, &window.content)
+                        && !(window.is_whole_blob && decode_manifest_part(&window.content).is_ok())
+                    {
+                        blob.content = set.recover_texts(cluster, &window.content, false);
+                    }
                 };
                 let blobs = fold_next_blobs(
                     reader,
@@ -99,11 +105,11 @@ impl Pass {
                     return Ok(Step::FinishSweep(sweep));
                 };
                 // The scan of a thread in another shard, or the command, has yet to erase such a blob.
-                let has_secret = blobs.iter().any(|blob| blob.content);
-                match has_secret {
-                    true => self.delay_next_step(),
-                    false => self.cursor = Cursor::Blobs(Some(last_id)),
+                if let Some(blob) = blobs.into_iter().find(|blob| !blob.content.is_empty()) {
+                    self.delay_next_step();
+                    return Ok(Step::WaitForBlob(blob.content));
                 }
+                self.cursor = Cursor::Blobs(Some(last_id));
                 Ok(Step::Continue(Vec::new()))
             }
             (Cursor::Blobs(_), _) => {
@@ -149,6 +155,7 @@ pub(super) struct Passes {
     passes: BTreeMap<(String, ShardId), Pass>,
     /// Passes take turns.
     last_key: (String, ShardId),
+    repairs: Repairs,
 }
 
 impl Passes {
@@ -182,7 +189,7 @@ impl Passes {
             .find(|((project, _), pass)| pass.due_time <= now && is_ready(project))?;
         let (key, pass) = (key.clone(), pass.clone());
         self.last_key = key.clone();
-        let threads = match run_page(context, &key, pass).await {
+        let threads = match run_page(context, &self.repairs, &key, pass).await {
             Ok((Some(pass), threads)) => {
                 self.passes.insert(key.clone(), pass);
                 threads
@@ -203,6 +210,7 @@ impl Passes {
 /// Returns the pass unless it has ended, and the threads to scan.
 async fn run_page(
     context: &ScanContext,
+    repairs: &Repairs,
     (project, shard): &(String, ShardId),
     mut pass: Pass,
 ) -> Result<(Option<Pass>, Vec<(u64, ThreadName)>), Refusal> {
@@ -213,6 +221,10 @@ async fn run_page(
     });
     Ok(match page.await? {
         (pass, Step::Continue(threads)) => (Some(pass), threads),
+        (pass, Step::WaitForBlob(texts)) => {
+            repairs.start_repairs(&context.config, project, texts);
+            (Some(pass), Vec::new())
+        }
         (_, Step::EndPass(threads)) => (None, threads),
         (pass, Step::FinishSweep(sweep)) => {
             let batch = sweep.build_completion(project);

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::connection::ConnectionArguments;
 use super::retention::format_period;
-use super::search::parse_time_ms;
+use super::search::{parse_end_time_ms, parse_time_ms};
 use super::table::{format_time, print_table};
 
 #[derive(clap::Args)]
@@ -23,8 +23,8 @@ pub struct Arguments {
     /// Only accesses at or after this time: 2027-01-31, 2027-01-31T09:30, or an age such as 30d
     #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
     since: Option<u64>,
-    /// Only accesses at or before this time
-    #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
+    /// Only accesses at or before this time. A date includes its whole day
+    #[arg(long, value_name = "TIME", value_parser = parse_end_time_ms)]
     until: Option<u64>,
     /// Print one JSON object for each event
     #[arg(long)]

@@ -44,8 +44,8 @@ pub struct FilterArguments {
     /// Only work at or after this time: 2027-01-31, 2027-01-31T09:30, or an age such as 3d
     #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
     since: Option<u64>,
-    /// Only work at or before this time
-    #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
+    /// Only work at or before this time. A date includes its whole day
+    #[arg(long, value_name = "TIME", value_parser = parse_end_time_ms)]
     until: Option<u64>,
 }
 
@@ -86,6 +86,16 @@ pub(super) fn parse_time_ms(text: &str) -> Result<u64, &'static str> {
         .or_else(|_| parse_local().or_else(parse_age).map(Timestamp::from));
     time.map(|time| time.as_millisecond().max(0) as u64)
         .map_err(|_| "expected a time such as 2027-01-31 or 2027-01-31T09:30, or an age such as 3d")
+}
+
+/// As [`parse_time_ms`], but a date without a time means the last millisecond of that day.
+pub(super) fn parse_end_time_ms(text: &str) -> Result<u64, &'static str> {
+    let date = text.parse::<civil::Date>().ok();
+    let date = date.filter(|_| !text.contains(['T', 't', ' ']));
+    match date.and_then(|date| date.tomorrow().ok()) {
+        Some(next_date) => Ok(parse_time_ms(&next_date.to_string())?.saturating_sub(1)),
+        None => parse_time_ms(text),
+    }
 }
 
 /// Prints a warning if the answer may be incomplete.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cdg_server::admin::AdminClient;
 use cdg_server::tokens::TokenRecord;
-use cdg_wire::{AccessRole, Identity, ThreadName};
+use cdg_wire::{AccessRole, Identity, ThreadName, is_same_user};
 use serde_json::{Value, json};
 
 use super::connection::ConnectionArguments;
@@ -68,7 +68,7 @@ enum Command {
         /// The ID shown by `cdg token list`
         #[arg(required_unless_present = "user")]
         id: Option<String>,
-        /// Revoke every token of this user
+        /// Revoke every token of this user. An email address matches in any letter case
         #[arg(long, conflicts_with = "id")]
         user: Option<String>,
     },
@@ -138,7 +138,18 @@ fn revoke_tokens(
 ) -> Result<Vec<TokenRecord>> {
     let mut records = client.list_tokens()?;
     records.retain(|record| {
-        id == Some(record.hash.get_id()) || user.as_deref() == Some(&record.identity.user)
+        let owner = &*record.identity.user;
+        let Some(user) = &user else {
+            return id == Some(record.hash.get_id());
+        };
+        let is_match = is_same_user(user, owner);
+        if !is_match && user.to_lowercase() == owner.to_lowercase() {
+            eprintln!(
+                "warning: token {} of user {owner:?} is not revoked",
+                record.hash.get_id()
+            );
+        }
+        is_match
     });
     ensure!(
         !records.is_empty(),

@@ -4,12 +4,12 @@ use bytes::Bytes;
 use cdg_host::store::{ReadError, ShardReader, WriteBatch, WriteOperation};
 use cdg_node::ShardId;
 
-use crate::admin::{AdminClient, MAX_PAGE_BYTES, ScanRequest};
+use super::{AdminClient, MAX_PAGE_BYTES, ScanRequest};
 
 /// Most scans need one key, so the pages start at this size and then double.
 const FIRST_PAGE_BYTES: usize = 1024;
 
-pub(super) struct RemoteShard(pub AdminClient);
+pub(crate) struct RemoteShard(pub AdminClient);
 
 impl ShardReader for RemoteShard {
     fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
