@@ -114,7 +114,7 @@ fn create_match(blob: StoredBlob<WindowMatches>) -> Option<BlobMatch> {
             length: range.len() as u32,
         });
     // Paths cannot be erased, and a changed manifest part would lose all of its files.
-    (!offsets.is_empty() && !(blob.is_finished && found.is_manifest_part)).then(|| BlobMatch {
+    (!(offsets.is_empty() || blob.is_finished && found.is_manifest_part)).then(|| BlobMatch {
         blob: blob.id,
         ranges: ranges.collect(),
         is_finished: blob.is_finished,
