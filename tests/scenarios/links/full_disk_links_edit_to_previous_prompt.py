@@ -7,7 +7,6 @@ has space again before the agent edits. With --control, the disk is never full.
 # /// cases
 # default.duration_s = 2
 # default.needs = ["loop devices"]
-# default.failure = 'got \[.Prompt 1.\], with the certainty exact'
 # ///
 
 import time

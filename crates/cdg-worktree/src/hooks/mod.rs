@@ -11,6 +11,7 @@ pub(crate) mod failures;
 mod foreign_payloads;
 mod hold_reports;
 mod install;
+pub(crate) mod lost_prompts;
 pub(crate) mod masking;
 pub(crate) mod patches;
 mod payload;
@@ -43,6 +44,7 @@ use crate::locks::{LOCK_TIMEOUT, SETUP_TIMEOUT, run_with_timeout};
 use delivery::Delivery;
 use event::ToolEffect;
 use hold_reports::create_hook_output;
+use lost_prompts::LostPromptMarker;
 use payload::Payload;
 
 /// Captures one hook payload. Outside a working directory it does nothing. A failure is logged for
@@ -112,12 +114,22 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Optio
             .find_map(|payload| payload.session_id.as_deref())
             .unwrap_or_default(),
     };
-    let candidates = run_with_timeout(SETUP_TIMEOUT, || {
+    let create_marker = |layout: &Layout| {
+        let payload = payload.as_ref().ok()?;
+        (payload.is_prompt_without_turn())
+            .then(|| LostPromptMarker::create(layout, &payload.get_conversation(agent)))?
+    };
+    let prepared = run_with_timeout(SETUP_TIMEOUT, || {
         prepare_hook(&context, candidates.into_iter().flatten().collect())
     });
-    let candidates = match candidates {
+    let candidates = match prepared {
         Err(error) if is_deferred(&error) => return Ok(None),
-        result => result?,
+        Err(error) => {
+            let mut paths = candidates.into_iter().flatten();
+            paths.find_map(|path| create_marker(&Layout::discover(path).ok()?));
+            return Err(error);
+        }
+        Ok(candidates) => candidates,
     };
     let found = candidates
         .into_iter()
@@ -126,6 +138,7 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Optio
     let Some(layout) = found.transpose()? else {
         return Ok(None);
     };
+    let marker = create_marker(&layout);
     let completed = (payload
         .iter()
         .map(|payload| payload.complete_ids(&layout))
@@ -155,6 +168,7 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Optio
             });
             delivery
                 .capture_payload(&layout)
+                .map(|()| marker.into_iter().for_each(LostPromptMarker::remove))
                 .and(preparation)
                 .and_then(|()| Ok(cdg_client::find_parent_message().map(drop)?))
                 .and_then(|()| create_report(agent, payload, &layout))

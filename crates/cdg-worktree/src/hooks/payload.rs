@@ -236,7 +236,7 @@ impl Payload {
         };
         let event = HookEvent {
             conversation: self.get_conversation(agent),
-            turn: normalize_id(&self.prompt_id).or_else(|| normalize_id(&self.turn_id)),
+            turn: self.find_turn(),
             transcript: self
                 .transcript_path
                 .as_deref()
@@ -269,6 +269,14 @@ impl Payload {
             }),
         };
         Some((event, text.unwrap_or_default()))
+    }
+
+    pub fn is_prompt_without_turn(&self) -> bool {
+        self.hook_event_name == "UserPromptSubmit" && self.find_turn().is_none()
+    }
+
+    fn find_turn(&self) -> Option<String> {
+        normalize_id(&self.prompt_id).or_else(|| normalize_id(&self.turn_id))
     }
 
     pub fn get_conversation(&self, agent: Agent) -> Conversation {

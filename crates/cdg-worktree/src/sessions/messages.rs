@@ -13,7 +13,8 @@ use crate::capture::database::Database;
 use crate::capture::spool::SpoolEntry;
 use crate::digest::compute_digest;
 use crate::error::Result;
-use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
+use crate::hooks::event::{Conversation, EventKind, HookEvent, ToolCall, ToolEffect};
+use crate::hooks::lost_prompts::find_lost_prompt_time;
 use crate::hooks::transcript::{
     CallContext, PromptPosition, Transcript, find_main_file, find_workflow_run, list_spawning_calls,
 };
@@ -138,6 +139,26 @@ impl SessionWriter<'_, '_> {
             is_queued,
             ..create_prompt(event, message, entry.time_ms)
         });
+        Ok(())
+    }
+
+    /// Removes the prompts that `event` could take for its own, although a lost prompt has followed them.
+    pub fn remove_superseded_prompts(&mut self, event: &HookEvent, time_ms: u64) -> Result<()> {
+        if event.turn.is_some() {
+            return Ok(());
+        }
+        let main = (event.conversation.subagent.is_some()).then(|| Conversation {
+            subagent: None,
+            ..event.conversation.clone()
+        });
+        for conversation in main.iter().chain([&event.conversation]) {
+            let layout = self.capture.get_layout();
+            if let Some(lost_time_ms) = find_lost_prompt_time(layout, conversation, time_ms)? {
+                self.sessions.prompts.retain(|prompt| {
+                    prompt.conversation != *conversation || prompt.time_ms >= lost_time_ms
+                });
+            }
+        }
         Ok(())
     }
 

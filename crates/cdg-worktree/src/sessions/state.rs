@@ -12,8 +12,8 @@ use crate::hooks::event::{Conversation, HookEvent, ScheduledPrompt, ToolCall, To
 
 /// Each list, except that of open calls, drops its oldest item beyond this length.
 const MAX_RECENT_COUNT: usize = 512;
-/// Hooks of an earlier turn can arrive after the next prompt.
-const MAX_PROMPTS_PER_CONVERSATION: usize = 4;
+/// Hooks of an earlier turn can arrive after the next prompt. Running and queued prompts do not count.
+const MAX_ENDED_PROMPTS_PER_CONVERSATION: usize = 3;
 /// The hooks of a killed agent never end its calls.
 const CALL_EXPIRY_MS: u64 = 24 * 3600 * 1000;
 /// How long after the first scan an unscanned call's files may still be found.
@@ -208,11 +208,13 @@ impl Sessions {
 
     pub fn add_prompt(&mut self, prompt: Prompt) {
         let is_same = |other: &Prompt| other.conversation == prompt.conversation;
-        if self.prompts.iter().filter(|other| is_same(other)).count()
-            >= MAX_PROMPTS_PER_CONVERSATION
-            && let Some(index) = self.prompts.iter().position(is_same)
-        {
-            self.prompts.remove(index);
+        let is_idle = |other: &Prompt| is_same(other) && other.running_since_ms.is_none();
+        let ended_indexes = (0..self.prompts.len())
+            .filter(|&index| is_idle(&self.prompts[index]) && !self.prompts[index].is_queued);
+        // A prompt that is still queued after that many later turns has been withdrawn.
+        if let Some(last_index) = ended_indexes.rev().nth(MAX_ENDED_PROMPTS_PER_CONVERSATION) {
+            let mut old_indexes = 0..=last_index;
+            (self.prompts).retain(|other| old_indexes.next().is_none() || !is_idle(other));
         }
         self.prompts.push_back(prompt);
         evict_idle(&mut self.prompts, &self.open_calls, |prompt| {

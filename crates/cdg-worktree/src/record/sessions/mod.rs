@@ -37,6 +37,7 @@ impl Recorder<'_> {
             if let Some((sessions, thread)) = &agent_sessions {
                 writer.adopt_turn(event, sessions, thread, entry.time_ms);
             }
+            writer.remove_superseded_prompts(event, entry.time_ms)?;
             if let Some(message) = resumption {
                 (writer.sessions).add_subagent(event.conversation.clone(), message);
             }
@@ -108,6 +109,7 @@ impl Recorder<'_> {
         }
         let text = self.capture.get_database().read_text(entry.sequence)?;
         self.write_sessions(entry.time_ms, |writer| {
+            writer.remove_superseded_prompts(event, entry.time_ms)?;
             writer.sessions.note_foreign_session(event);
             writer.sessions.adopt_orphaned_calls(event);
             writer.start_call(entry, event, call, &text, &[])
