@@ -73,6 +73,8 @@ pub struct DiskState {
     pub rename_time_ms: u64,
     pub(super) records: HashMap<String, DirectoryRecord>,
     pub(super) skipped: Vec<(String, String)>,
+    /// Whether a path was skipped for an error that another process or a later scan may not get.
+    pub has_transient_error: bool,
     /// Whether the scan covered every changed file.
     pub(super) is_complete: bool,
     /// Whether it also covered the unchanged files.

@@ -287,7 +287,10 @@ impl Capture {
                     ));
                     added_paths.push(path);
                 }
-                Err(error) => scan.skipped.push((path, error.to_string())),
+                Err(error) => {
+                    scan.note_error(&error);
+                    scan.skipped.push((path, error.to_string()));
+                }
             }
         }
         scan.records = index.into_records();

@@ -364,6 +364,7 @@ impl Capture {
             deferred_removals: unfinished.deferred_removals,
             inspected_paths: scan.inspected_paths,
             skipped: scan.skipped,
+            has_transient_error: scan.has_transient_error,
             rename_time_ms: scan.rename_time_ms,
             ignored_paths: scan.ignored_paths,
             ..DiskState::default()

@@ -100,6 +100,8 @@ pub struct Scan {
     pub records: HashMap<String, DirectoryRecord>,
     /// `(path, reason)` for each file or directory that could not be recorded.
     pub skipped: Vec<(String, String)>,
+    /// Whether a path was skipped for an error that another process or a later scan may not get.
+    pub has_transient_error: bool,
     /// The excluded files and directories in the directories that were listed, and the changed files
     /// that a rule has come to ignore.
     pub ignored_paths: Vec<String>,
@@ -115,6 +117,14 @@ impl Scan {
     pub fn add_change(&mut self, change: DiskChange) {
         self.inspected_paths.push(change.path.clone());
         self.changes.push(change);
+    }
+
+    pub fn note_error(&mut self, error: &io::Error) {
+        use libc::{EAGAIN, EINTR, EIO, EMFILE, ENFILE, ENOMEM, ESTALE, ETIMEDOUT};
+        self.has_transient_error |= matches!(
+            error.raw_os_error(),
+            Some(EAGAIN | EINTR | EIO | EMFILE | ENFILE | ENOMEM | ESTALE | ETIMEDOUT)
+        );
     }
 
     pub fn sort_changes(&mut self) {
@@ -248,6 +258,7 @@ impl Scanner<'_> {
                     return Err(error).add_context("read", IGNORE_FILE_NAME);
                 }
                 Err(error) => {
+                    self.scan.lock().note_error(&error);
                     self.skip_path(
                         path.to_owned(),
                         format!("cannot read its {IGNORE_FILE_NAME}: {error}"),
@@ -308,7 +319,7 @@ impl Scanner<'_> {
                     );
                 }
                 Ok(None) => return self.remove_directory(&child_path),
-                Err(error) => self.skip_path(child_path, error),
+                Err(error) => self.skip_failed_path(child_path, error),
             }
             Ok(())
         };
@@ -388,6 +399,11 @@ impl Scanner<'_> {
         self.scan.lock().add_change(change);
     }
 
+    fn skip_failed_path(&self, path: String, error: io::Error) {
+        self.scan.lock().note_error(&error);
+        self.skip_path(path, error);
+    }
+
     fn skip_path(&self, path: String, reason: impl ToString) {
         self.scan.lock().skipped.push((path, reason.to_string()));
     }
@@ -434,7 +450,8 @@ impl DirectoryScanner<'_> {
             Err(error) => Err(error),
         };
         if let Err(error) = result {
-            self.scanner.skip_path(join_path(self.path, name), error);
+            self.scanner
+                .skip_failed_path(join_path(self.path, name), error);
         }
         true
     }
@@ -498,7 +515,8 @@ impl DirectoryScanner<'_> {
                 && !is_reserved_name(&name)
                 && let Err(error) = self.add_name(record, &name)
             {
-                self.scanner.skip_path(join_path(self.path, &name), error);
+                self.scanner
+                    .skip_failed_path(join_path(self.path, &name), error);
                 // The next scan lists the directory again, and so retries the file.
                 record.fingerprint = Fingerprint::default();
             }

@@ -184,11 +184,12 @@ impl DirectoryWatcher {
             self.repository.as_ref(),
             self.get_layout().get_root().to_owned(),
         );
-        let mut has_unsettled_paths = false;
+        let (mut has_unsettled_paths, mut has_transient_error) = (false, false);
         let is_kept = self.worktree.capture.observe_disk(&scope, |scan| {
             // Unlike a hook or a command, the watcher does not run between two programs.
             scan.may_have_writer = true;
             has_unsettled_paths = !scan.unsettled_paths.is_empty();
+            has_transient_error = scan.has_transient_error;
             !self.removals.is_removal_running(&root, scan)
                 && unsettled_duration >= get_required_delay(scan, repository)
         })?;
@@ -197,7 +198,8 @@ impl DirectoryWatcher {
             self.next_full_scan_time = now + now.elapsed() * FULL_SCAN_INTERVAL_FACTOR;
         }
         let has_new_directories = self.watch_directories(is_full_scan && is_kept, report)?;
-        if let (true, Some(notifier)) = (is_kept, &self.notifier) {
+        // Hooks trust the change log, so it keeps the paths that this scan may have failed to read.
+        if let (true, Some(notifier)) = (is_kept && !has_transient_error, &self.notifier) {
             let mut change_log = notifier.lock_change_log();
             change_log.remove_paths(sequence, |path| scope.contains("", path));
             if is_full_scan {
