@@ -5,7 +5,7 @@ them. With --control, all threads but the first edit another file.
 """
 
 # /// cases
-# default = { duration_s = 110, failure = 'got author=git certainty=exact' }
+# default = { duration_s = 110 }
 # ///
 
 from support.case import IS_CONTROL, run_check

@@ -33,7 +33,7 @@ use crate::locks::SharedDatabase;
 use crate::other_threads::OtherThreads;
 
 const INDEX_FILE_NAME: &str = "origins.sqlite";
-/// Bounds the recursion through imports that have not been traced before.
+/// Bounds the stack, but not the result: a deeper import is traced first, and the search then repeats.
 const MAX_IMPORT_DEPTH: usize = 128;
 
 pub(crate) fn is_from_git(origin: &Origin) -> bool {
@@ -86,6 +86,25 @@ pub(crate) struct OriginFinder<'a> {
     pub document: &'a mut Document,
     other_threads: &'a mut OtherThreads,
     import_depth: usize,
+    /// The import at which the current search has reached [`MAX_IMPORT_DEPTH`].
+    deferred_import: Option<ImportedFile>,
+    /// The results of deferred imports by key, because the index may be read-only.
+    deferred_spans: FxHashMap<String, Vec<TracedSpan>>,
+}
+
+/// The imported text of `file` in `thread`, which has `character`.
+#[derive(Clone)]
+struct ImportedFile {
+    thread: Arc<str>,
+    file: FileId,
+    character: CharacterId,
+}
+
+impl ImportedFile {
+    /// The prefix excludes the results of releases up to 0.4, which may be truncated.
+    fn format_key(&self) -> String {
+        format!("2/{}/{}", self.character.delta, self.file)
+    }
 }
 
 impl OriginSources {
@@ -113,6 +132,8 @@ impl OriginSources {
                 document,
                 other_threads: &mut sources.threads,
                 import_depth: 0,
+                deferred_import: None,
+                deferred_spans: FxHashMap::default(),
             })?;
             *cache = Some(sources);
             Ok(value)
@@ -245,7 +266,11 @@ impl OriginFinder<'_> {
         import: CharacterId,
         spans: Vec<TracedSpan>,
     ) -> Result<Vec<TracedSpan>> {
-        let earlier = self.trace_import(thread, file, import)?;
+        let earlier = self.trace_import(ImportedFile {
+            thread: thread.into(),
+            file,
+            character: import,
+        })?;
         let mut traced = Vec::new();
         for span in spans {
             let (start, own) = (
@@ -290,20 +315,40 @@ impl OriginFinder<'_> {
         Ok(spans)
     }
 
-    /// Lists the spans that earlier threads wrote in the imported text that has `character`.
-    fn trace_import(
-        &mut self,
-        thread: &str,
-        file: FileId,
-        character: CharacterId,
-    ) -> Result<Vec<TracedSpan>> {
-        let (key, version) = (format!("{}/{file}", character.delta), [character.delta]);
-        if let Some(spans) = self.index.read_import(&key)? {
+    /// Lists the spans that earlier threads wrote in `import`.
+    fn trace_import(&mut self, import: ImportedFile) -> Result<Vec<TracedSpan>> {
+        if self.import_depth > 0 {
+            return self.search_import(&import);
+        }
+        let (mut current, mut waiting) = (import, Vec::new());
+        loop {
+            let spans = self.search_import(&current)?;
+            if let Some(deferred) = self.deferred_import.take() {
+                waiting.push(std::mem::replace(&mut current, deferred));
+            } else if let Some(next) = waiting.pop() {
+                self.deferred_spans.insert(current.format_key(), spans);
+                current = next;
+            } else {
+                return Ok(spans);
+            }
+        }
+    }
+
+    /// As [`Self::trace_import`], but the result is incomplete if `deferred_import` is set afterwards.
+    fn search_import(&mut self, import: &ImportedFile) -> Result<Vec<TracedSpan>> {
+        let (thread, file, character) = (&*import.thread, import.file, import.character);
+        let (key, version, index) = (import.format_key(), [character.delta], self.index);
+        if let Some(spans) = self.deferred_spans.get(&key) {
+            return Ok(spans.clone());
+        }
+        if let Some(spans) = index.read_import(&key)? {
             return Ok(spans);
         }
-        let (index, has_depth) = (self.index, self.import_depth < MAX_IMPORT_DEPTH);
+        if self.import_depth >= MAX_IMPORT_DEPTH {
+            self.deferred_import.get_or_insert_with(|| import.clone());
+        }
         let end = index.find_first_version(thread)?.unwrap_or(VersionId::MAX);
-        if has_depth
+        if self.deferred_import.is_none()
             && let Some(document) = self.open_document(thread)?
             && let Some(Some(position)) = document
                 .locate_characters(&version, file, &[character], Unit::Scalar)?
@@ -329,8 +374,10 @@ impl OriginFinder<'_> {
             self.import_depth -= 1;
             let mut spans = result?;
             spans.retain(|span| !is_from_git(&span.origin));
-            // Without the cached result, the next query only takes longer.
-            index.write_import(&key, thread, &spans).ok();
+            if self.deferred_import.is_none() {
+                // Without the cached result, the next query only takes longer.
+                index.write_import(&key, thread, &spans).ok();
+            }
             return Ok(spans);
         }
         Ok(Vec::new())

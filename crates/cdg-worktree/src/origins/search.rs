@@ -26,9 +26,10 @@ const MIN_MOVED_SIZE: usize = 20;
 /// The same for text that no recent edit of this thread deleted.
 const MIN_DISTANT_SIZE: usize = 120;
 const RECENT_EDIT_MS: u64 = 3600 * 1000;
-/// Bound the work for one file.
-const MAX_SOURCE_COUNT: usize = 32;
-const MAX_PASTE_COUNT: usize = 4;
+/// The most versions that are read in vain although they share less than [`MIN_MOVED_SIZE`] with the
+/// open lines. A version that shares enough for a move is always read.
+const MAX_WEAK_SOURCE_COUNT: usize = 32;
+/// A longer change is sampled. A match extends from any one of its lines.
 const MAX_QUERIED_LINE_COUNT: usize = 8192;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -204,7 +205,7 @@ impl OriginFinder<'_> {
                 && lines.clone().map(measure_line).sum::<usize>() >= MIN_MOVED_SIZE;
             is_paste.then(|| (version.path, lines.map(hash_line).collect()))
         });
-        Ok(pastes.take(MAX_PASTE_COUNT).collect())
+        Ok(pastes.collect())
     }
 
     /// Returns the newest text of the file at `path`, if that is from a version between `id` and `end`.
@@ -254,7 +255,7 @@ impl OriginFinder<'_> {
             paste_ids.retain(|index, _| old_lines.contains(&search.new.lines[*index]));
         }
         let mut files = Vec::new();
-        for (path, seeds) in seeds_by_path.into_iter().take(MAX_SOURCE_COUNT) {
+        for (path, seeds) in seeds_by_path {
             let text = match search.changed_texts.get(path) {
                 Some(text) => (*text).to_owned(),
                 None => self.read_edited_text(path, search.end)?,
@@ -338,7 +339,7 @@ impl OriginFinder<'_> {
             )
         });
 
-        let mut source_count = 0;
+        let mut weak_source_count = 0;
         for (id, source) in sources {
             let has_open_lines = match preferred_ids.contains(&id) {
                 true => search
@@ -347,11 +348,13 @@ impl OriginFinder<'_> {
                     .any(|status| *status != LineStatus::Settled),
                 false => search.may_match(&source, &self.thread),
             };
+            let open_seeds = (source.seeds.iter().copied()).filter(|index| search.is_open(*index));
+            let is_weak =
+                !preferred_ids.contains(&id) && search.measure_lines(open_seeds) < MIN_MOVED_SIZE;
             if has_open_lines
-                && source_count < MAX_SOURCE_COUNT
+                && (!is_weak || weak_source_count < MAX_WEAK_SOURCE_COUNT)
                 && let Some(text) = self.read_text(&source.version)?
             {
-                source_count += 1;
                 let lines = Lines::new(&text);
                 let FileVersion {
                     thread,
@@ -368,6 +371,7 @@ impl OriginFinder<'_> {
                     select_common_lines(&copied_lines, (id, &source.version), &lines);
                 let runs =
                     search.match_source(&source, &lines, &latest_text, &common_lines, &self.thread);
+                weak_source_count += usize::from(is_weak && runs.is_empty());
                 if !runs.is_empty() {
                     let traced = self.trace_text(thread, version, path, 0, None)?;
                     spans.extend(search.copy_spans(&lines, &traced, &runs));

@@ -203,6 +203,28 @@ impl Recorder<'_> {
         })
     }
 
+    /// As [`Self::assign_origins`], for `updates` at `base` that no disk follows, so nothing is indexed.
+    pub(super) fn assign_saved_origins(
+        &mut self,
+        base: &Frontier,
+        time_ms: u64,
+        updates: &mut [&mut FileUpdate],
+    ) -> Result<()> {
+        let group = ChangeGroup {
+            base,
+            time_ms,
+            is_checkout: false,
+        };
+        self.use_origin_finder(|finder| {
+            let (texts, renames) = (FxHashMap::default(), Renames::new());
+            for update in updates.iter_mut() {
+                update.hunks =
+                    Some(group.find_hunks(finder, update, None, None, &texts, &renames)?);
+            }
+            Ok(())
+        })
+    }
+
     /// Makes the text that `updates` will remove an origin for changes that are recorded before them.
     pub(super) fn index_removals(
         &mut self,

@@ -2,6 +2,7 @@
 
 use cdg_delta::GitRecord;
 use cdg_graph::Frontier;
+use rustc_hash::FxHashSet;
 
 use super::branches::create_git_cause;
 use super::files::plan_updates;
@@ -51,6 +52,14 @@ impl Recorder<'_> {
             if !updates.is_empty() {
                 self.prepare_attribution(entry, false, later)?
                     .assign_causes(&mut updates);
+                // The old text of the other files is in no version yet.
+                let parent_paths =
+                    FxHashSet::from_iter(parent_updates.iter().flat_map(FileUpdate::list_paths));
+                let mut base_updates =
+                    Vec::from_iter(updates.iter_mut().filter(|update| {
+                        update.list_paths().all(|path| !parent_paths.contains(path))
+                    }));
+                self.assign_saved_origins(&base, entry.time_ms, &mut base_updates)?;
                 let document = self.replica.get_document();
                 let suffixed_paths = list_suffixed_paths(document, &base, &updates)?;
                 let (refusals, _) = (self.replica).write_fork_batch(
