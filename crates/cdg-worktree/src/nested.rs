@@ -60,11 +60,13 @@ pub fn select_layout(
     let mut directories = path
         .ancestors()
         .take_while(|directory| *directory != parent.get_root());
-    let found = directories.find_map(|root| Some((root, Repository::open(root)?)));
-    let Some((root, repository)) = found.filter(|(_, repository)| {
-        Repository::open(parent.get_root())
-            .is_some_and(|outer| outer.shares_objects_with(repository))
-    }) else {
+    // A submodule shares no objects, and belongs to the worktree that contains it.
+    let found = directories.find_map(|root| {
+        let repository = Repository::open(root)?;
+        let outer = Repository::open(parent.get_root())?;
+        (outer.shares_objects_with(&repository)).then_some((root, repository))
+    });
+    let Some((root, repository)) = found else {
         return Ok(parent.clone());
     };
     let load_current = || -> Result<_> {
