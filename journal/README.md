@@ -124,7 +124,9 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Recording keystrokes from an editor](editor-evidence.md)
 - [Capturing edits from agent hooks](hook-capture.md)
 - [Finding the origin of restored and moved text](origins.md)
+- [The bounds of the search for origins](origin-search-bounds.md)
 - [The project index](project-index.md)
+- [Following a character through a thread's import](imported-lines.md)
 - [The web viewer](web-viewer.md)
 
 ## Redaction

@@ -16,11 +16,11 @@ use imara_diff::{Algorithm, Diff, InternedInput};
 use rustc_hash::FxHashSet;
 
 use crate::record::{Insertion, LineRecord, compute_fingerprint, compute_weight, hash_content};
-use crate::{Cause, FileRecord, IMPORT_AUTHOR, Query};
+use crate::{Cause, FileRecord, IMPORT_AUTHOR, ImportedCharacter, Query, deduplicate_links};
 
-const MAX_QUERY_LINE_COUNT: usize = 64;
+pub(crate) const MAX_QUERY_LINE_COUNT: usize = 64;
 /// Consecutive equal lines with less weight than this can be a coincidence.
-const MIN_RUN_WEIGHT: usize = 16;
+pub(crate) const MIN_RUN_WEIGHT: usize = 16;
 /// The most lines of either file between two equal lines of one run.
 const MAX_GAP_LINE_COUNT: usize = 3;
 /// Bounds the time of [`extend_run`] in a repetitive file.
@@ -36,6 +36,8 @@ pub struct CommitFile<'a> {
     pub time_s: u64,
     /// The file at a later commit. A thread's work may be spread over the commits up to that one.
     pub later_text: &'a str,
+    /// The fingerprints of lines that earlier commits had. A thread's version may still have them.
+    pub earlier_fingerprints: Vec<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -161,12 +163,14 @@ impl<'a> CommitFile<'a> {
     ) -> Alignment<'a> {
         let lines = Vec::from_iter(self.text.split_inclusive('\n'));
         let fingerprints = Vec::from_iter(lines.iter().copied().map(compute_fingerprint));
-        let committed = FxHashSet::from_iter(
+        let mut committed = FxHashSet::from_iter(
             self.later_text
                 .lines()
                 .map(compute_fingerprint)
-                .chain(fingerprints.clone()),
+                .chain(fingerprints.clone())
+                .chain(self.earlier_fingerprints.iter().copied()),
         );
+        add_imported_lines(&files, &mut committed);
         let mut candidates = Vec::from_iter(files.into_iter().filter_map(|file| {
             self.match_file(is_recorded(&file), file, &fingerprints, &committed)
         }));
@@ -356,6 +360,22 @@ impl<'a> CommitFile<'a> {
     }
 }
 
+/// Adds to `committed` each line that a thread has imported and changed into a committed one.
+fn add_imported_lines(files: &[FileRecord], committed: &mut FxHashSet<u64>) {
+    let mut count = 0;
+    while std::mem::replace(&mut count, committed.len()) < committed.len() {
+        for file in files {
+            for line in &file.lines {
+                if committed.contains(&line.fingerprint) {
+                    let spans = file.list_imported_spans(line.index).iter();
+                    let spans = spans.filter(|span| span.weight > 0);
+                    committed.extend(spans.map(|span| span.source.fingerprint));
+                }
+            }
+        }
+    }
+}
+
 /// Adds the equal lines around `run`, which a diff may have paired with their duplicates elsewhere.
 /// Each pair has an index in `fingerprints` and one in `records`.
 fn extend_run(
@@ -505,6 +525,43 @@ impl Alignment<'_> {
         }
     }
 
+    /// Returns when the first line was written by a thread that has one of the lines at `line_indexes`,
+    /// and of whose lines too few are known to be committed.
+    pub fn find_uncommitted_start_s(&self, line_indexes: &BTreeSet<usize>) -> Option<u64> {
+        let candidates = self.candidates.iter().filter(|candidate| {
+            !candidate.is_mostly_committed()
+                && (candidate.matches.keys()).any(|index| line_indexes.contains(index))
+        });
+        let lines = candidates.flat_map(|candidate| &candidate.file.lines);
+        (lines.flat_map(LineRecord::list_insertions))
+            .map(|insertion| insertion.time_s)
+            .min()
+    }
+
+    /// Lists, for each character of the line, where git wrote it into the threads that fit best.
+    pub fn list_imported_characters(&self, line_index: usize) -> Vec<Vec<ImportedCharacter>> {
+        let has_line = |index: &usize| self.candidates[*index].get_line(line_index).is_some();
+        let sources = Vec::from_iter(
+            (self.candidates.iter().zip(&self.better_candidates))
+                .filter(|(candidate, better)| {
+                    candidate.is_mostly_committed() && !better.iter().any(has_line)
+                })
+                .filter_map(|(candidate, _)| {
+                    Some((&candidate.file, candidate.get_line(line_index)?))
+                }),
+        );
+        let (line, mut position) = (self.lines.get(line_index).copied().unwrap_or_default(), 0);
+        let list_sources = |character: char| {
+            let is_whitespace = character.is_whitespace();
+            let found = Vec::from_iter(sources.iter().filter_map(|(file, record)| {
+                ImportedCharacter::find(file, record.index, position, is_whitespace)
+            }));
+            position += usize::from(!is_whitespace);
+            found
+        };
+        line.chars().map(list_sources).collect()
+    }
+
     /// Lists the shortenings of the line in the versions to which `links` lead.
     fn link_shortenings<'a>(
         &self,
@@ -590,15 +647,7 @@ impl Alignment<'_> {
             return Vec::new();
         }
         let mut links = Vec::from_iter(best_claims.map(|(_, link)| link.clone()));
-        links.sort_by_key(|link| {
-            (
-                link.cause.thread.clone(),
-                link.cause.message,
-                link.cause.certainty,
-                link.time_ms,
-            )
-        });
-        links.dedup_by_key(|link| (link.cause.thread.clone(), link.cause.message));
+        deduplicate_links(&mut links);
         if links
             .iter()
             .any(|link| *link.cause.author == *IMPORT_AUTHOR)

@@ -12,6 +12,7 @@ use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::delta_times::DeltaTimes;
+use crate::import_sources::ImportSources;
 use crate::record::{
     Insertion, LineRecord, Segment, Shortening, compute_fingerprint, compute_weight, hash_content,
 };
@@ -63,7 +64,8 @@ impl EncodedFile {
     fn new(file: &FileRecord, commits: &VersionCommits, time_ms: u64) -> Self {
         let lines = (file.lines.iter()).filter(|line| line.list_insertions().next().is_some());
         let fingerprints = BTreeSet::from_iter(lines.map(|line| line.fingerprint));
-        let record = postcard::to_allocvec(&(file, commits, &file.shortenings));
+        let record =
+            postcard::to_allocvec(&(file, commits, &file.shortenings, &file.imported_spans));
         Self {
             record: record.expect("records are serializable").into(),
             path: file.path.clone(),
@@ -412,14 +414,14 @@ impl Extractor<'_, '_> {
         let versions = self.versions.remove(&file).unwrap_or_default();
         let step = versions.len().div_ceil(MAX_VERSIONS_PER_FILE).max(1);
         let (mut known_deltas, mut time_s) = (FxHashSet::default(), None);
-        let mut results = ResultFingerprints::default();
+        let (mut results, mut sources) = (ResultFingerprints::default(), ImportSources::default());
         for (index, version) in versions.iter().enumerate() {
             let is_stored = (versions.len() - 1 - index).is_multiple_of(step);
             // A committed version can be the base of a review, which needs its results.
             if !is_stored && versions[index + 1].commit_count == version.commit_count {
                 continue;
             }
-            let record = self.read_file(file, version, &mut results)?;
+            let record = self.read_file(file, version, &mut results, &mut sources)?;
             if !is_stored {
                 continue;
             }
@@ -465,15 +467,14 @@ impl Extractor<'_, '_> {
         file: FileId,
         version: &FileVersion,
         results: &mut ResultFingerprints,
+        sources: &mut ImportSources,
     ) -> Result<FileRecord> {
         let (version, path) = (version.version.clone(), version.path.clone());
         let text = self.document.read_file(&version, &path)?;
         let characters = self.document.list_characters(&version, &path, 0, None)?;
         let (mut cause_indexes, mut spans) = (FxHashMap::default(), Vec::new());
-        for (span, own) in trace_stored_origins(self.document, &[(file, &characters)])?
-            .iter()
-            .zip(&characters)
-        {
+        let mut traced = trace_stored_origins(self.document, &[(file, &characters)])?;
+        for (span, own) in traced.iter().zip(&characters) {
             spans.push((
                 span.length as usize,
                 self.read_insertion(span, own.character.delta, &mut cause_indexes)?,
@@ -486,6 +487,10 @@ impl Extractor<'_, '_> {
             deletions.push((span.offset, deletion));
         }
         let lines = build_lines(&text, spans, deletions);
+        traced.retain(|span| {
+            *span.origin.author == *IMPORT_AUTHOR && *span.get_thread() == self.thread
+        });
+        let imported_spans = sources.list_spans(self.document, &version, &text, &lines, &traced)?;
         let found = self.document.list_line_shortenings(&version, &path)?;
         let (mut shortenings, mut listed_causes) = (Vec::new(), FxHashSet::default());
         for span in trace_deletions(self.document, &found)? {
@@ -515,6 +520,7 @@ impl Extractor<'_, '_> {
             content_hash: hash_content(&text),
             lines,
             shortenings,
+            imported_spans,
             causes: causes.into_iter().map(|(cause, _)| cause).collect(),
         })
     }

@@ -13,6 +13,8 @@ mod delta_times;
 mod document_cache;
 mod download;
 mod extraction;
+mod import_sources;
+mod imported_links;
 mod messages;
 mod query;
 mod record;
@@ -25,6 +27,7 @@ mod worker;
 pub use alignment::{Alignment, CharacterLink, CommitFile, LineLinks, ShorteningLink};
 pub use download::{SYNC_TIMEOUT, download_thread};
 pub use extraction::IMPORT_AUTHOR;
+pub use imported_links::{ImportedCharacter, deduplicate_links};
 pub use messages::{Backlog, ShardState, WorkerInput, WorkerOutput};
 pub use query::{Answer, Coverage, Filter, MAX_RESULT_COUNT, Query, Scope};
 pub use record::{

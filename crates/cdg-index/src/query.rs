@@ -129,15 +129,20 @@ impl Answer {
 
     pub fn encode(&self) -> Vec<u8> {
         let shortenings = Vec::from_iter(self.files.iter().map(|file| &file.shortenings));
-        postcard::to_allocvec(&(self, shortenings)).expect("answers are serializable")
+        let imported_spans = Vec::from_iter(self.files.iter().map(|file| &file.imported_spans));
+        postcard::to_allocvec(&(self, shortenings, imported_spans))
+            .expect("answers are serializable")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        // The zeros encode the last two lists as empty if the answer lacks them, and are otherwise ignored.
-        let (mut answer, shortenings): (Self, Vec<_>) =
-            postcard::from_bytes(&[bytes, &[0, 0]].concat())?;
+        // The zeros encode the last three lists as empty if the answer lacks them, and are otherwise ignored.
+        let (mut answer, shortenings, imported_spans): (Self, Vec<_>, Vec<_>) =
+            postcard::from_bytes(&[bytes, &[0, 0, 0]].concat())?;
         for (file, shortenings) in answer.files.iter_mut().zip(shortenings) {
             file.shortenings = shortenings;
+        }
+        for (file, spans) in answer.files.iter_mut().zip(imported_spans) {
+            file.imported_spans = spans;
         }
         Ok(answer)
     }

@@ -56,6 +56,29 @@ pub struct FileRecord {
     /// In ascending order. They are encoded after the record, where release 0.3.1 ignores them.
     #[serde(skip)]
     pub(crate) shortenings: Vec<Shortening>,
+    /// In ascending order. They are encoded after the shortenings, where release 0.4 ignores them.
+    #[serde(skip)]
+    pub(crate) imported_spans: Vec<ImportedSpan>,
+}
+
+/// A line as git wrote it into a thread. An earlier thread may have written it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ImportedLine {
+    /// Of the file as git wrote it.
+    pub content_hash: u64,
+    pub index: usize,
+    pub fingerprint: u64,
+}
+
+/// Consecutive characters of a line that git wrote into `source`. Positions count only characters
+/// other than whitespace.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ImportedSpan {
+    pub line_index: usize,
+    pub start: usize,
+    pub weight: usize,
+    pub source: ImportedLine,
+    pub source_start: usize,
 }
 
 /// A deletion of a part of a line, which need not be the line's last change.
@@ -141,6 +164,12 @@ impl Cause {
 impl FileRecord {
     pub fn has_content(&self, text: &str) -> bool {
         self.content_hash == hash_content(text)
+    }
+
+    pub(crate) fn list_imported_spans(&self, line_index: usize) -> &[ImportedSpan] {
+        let [start, end] = [line_index, line_index + 1]
+            .map(|index| (self.imported_spans).partition_point(|span| span.line_index < index));
+        &self.imported_spans[start..end]
     }
 
     pub fn has_edit_after(&self, time_s: u64) -> bool {

@@ -74,6 +74,7 @@ pub(crate) fn link_imported_text(
         added_lines: [line_index].into(),
         time_s: document.get_run_header(change)?.time_ms / 1000,
         later_text: &text,
+        earlier_fingerprints: Vec::new(),
     };
     let thread: ThreadName = document.get_source().get_thread().parse()?;
     let mut answer = index.run_query(&commit_file.create_query(thread.get_project()))?;

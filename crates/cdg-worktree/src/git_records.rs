@@ -45,6 +45,21 @@ pub fn find_last_commit(document: &mut Document, version: &[DeltaId]) -> Result<
         .or(document.get_import_commit(version)?))
 }
 
+/// Lists the commits that may have the text from git in `version`: that of [`find_last_commit`], and
+/// the first and the last one that the thread has made since. A merge that stops before its commit
+/// writes text that only those have.
+pub fn list_last_commits(document: &mut Document, version: &[DeltaId]) -> Result<Vec<Arc<str>>> {
+    let Some((change, commit)) = list_git_changes(document, version)?.pop() else {
+        return Ok(Vec::from_iter(document.get_import_commit(version)?));
+    };
+    let (mut commits, mut records) = (vec![commit], list_commit_records(document, version)?);
+    records.retain(|(record, _)| document.get_graph().is_ancestor(change, *record));
+    let later_records = records.first().into_iter().chain(records.last());
+    commits.extend(later_records.map(|(_, commit)| commit.clone()));
+    commits.dedup();
+    Ok(commits)
+}
+
 pub fn create_commit_record(commit: &str) -> GitRecord {
     GitRecord {
         commit: commit.into(),

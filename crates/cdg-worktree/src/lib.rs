@@ -80,7 +80,9 @@ pub use disk::is_within_path;
 pub use editor::{EditorBuffer, HeldLines};
 pub use error::{Error, Result};
 pub use export::export_commit;
-pub use git_records::{find_last_commit, find_start_record, list_commit_records};
+pub use git_records::{
+    find_last_commit, find_start_record, list_commit_records, list_last_commits,
+};
 pub use handover::resume_thread;
 pub use hold_status::{HoldStatus, ReplacementStatus};
 pub use layout::Layout;

@@ -3,12 +3,14 @@ line, and the git server squashes both commits.
 
 A plain clone must blame the function's name on the first prompt, as the author's checkout does.
 edit: The second prompt changes a default value. format: It wraps the line, as a formatter does.
+chain: A third conversation changes the line again, and the server has changed the file meanwhile.
 With --control, both prompts are in one conversation.
 """
 
 # /// cases
-# edit = { duration_s = 10, failure = 'got .*\(not recorded\)' }
-# format = { duration_s = 10, failure = 'got .*\(not recorded\)' }
+# edit = { duration_s = 10 }
+# format = { duration_s = 10 }
+# chain = { duration_s = 10 }
 # ///
 
 import sys
@@ -26,6 +28,7 @@ FUNCTION = """def load_regional_rate(customer, retry_count=3):
 """
 REPLACEMENTS = {
     "edit": ("retry_count=3", "retry_count=5"),
+    "chain": ("retry_count=3", "retry_count=5"),
     "format": ("(customer, retry_count=3)", "(\n    customer, retry_count=3\n)"),
 }
 
@@ -49,6 +52,13 @@ def check_case():
     session.run_edit("tax.py", *REPLACEMENTS[sys.argv[1]])
     session.run_bash("git commit -qam review")
     session.end_session()
+    if "chain" in sys.argv and not IS_CONTROL:
+        session = Session(checkout)
+        session.submit_prompt("Add a timeout")
+        session.run_edit("tax.py", "retry_count=5", "retry_count=5, timeout_s=30")
+        session.run_bash("git commit -qam timeout")
+        session.end_session()
+        server.run_shell("sed -i s/value_25/renamed_25/ tax.py; git commit -qam rename")
     checkout.run_shell("git push -q origin feature; cdg sync")
     assert has_prompt(checkout.blame_text("tax.py", "load_regional_rate"), PROMPT)
     server.run_shell("git merge -q --squash feature; git commit -qm squash")

@@ -4,7 +4,7 @@ The commit has 35 prompts with a pasted stack trace. --control has 3.
 """
 
 # /// cases
-# default = { duration_s = 10, failure = 'got \d{5,} characters' }
+# default = { duration_s = 10 }
 # ///
 
 from support.case import IS_CONTROL, run_check

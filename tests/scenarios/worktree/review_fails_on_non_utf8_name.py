@@ -4,7 +4,7 @@
 """
 
 # /// cases
-# default = { duration_s = 5, failure = 'got status 1, .*`git cat-file` failed' }
+# default = { duration_s = 5 }
 # ///
 
 import os

@@ -16,10 +16,11 @@ use cdg_index::{Answer, Cause, CharacterLink, Coverage, IMPORT_AUTHOR, Query};
 use cdg_server::admin::AdminClient;
 use cdg_web::{GitTextLinks, IndexResult, Link, ProjectIndex};
 use cdg_wire::ThreadName;
-use cdg_worktree::{TracedSpan, Worktree, find_last_commit, find_project};
+use cdg_worktree::diff::diff_lines;
+use cdg_worktree::{TracedSpan, Worktree, find_project, list_last_commits};
 
 use super::git_history::{
-    Finding, GitCheckout, GitFile, HistoryTracer, list_positions, map_to_old_text,
+    Finding, GitCheckout, GitFile, HistoryTracer, Position, list_positions, map_to_old_text,
 };
 use super::options::BlameOptions;
 use super::prompts::{PromptList, PromptView};
@@ -86,10 +87,9 @@ fn trace_in_clone<'a>(
         commit: commit.transpose()?,
         path: path.to_owned(),
     };
-    let (text, project) = (
-        checkout.read_file(&file)?,
-        select_project(&checkout, options)?,
-    );
+    let project = select_project(&checkout, options)?;
+    let (checkout, file) = checkout.enter_submodules(file)?;
+    let text = checkout.read_file(&file)?;
     let mut tracer = HistoryTracer::new(
         checkout,
         AdminClient::new(config, REQUEST_TIMEOUT)?,
@@ -257,9 +257,23 @@ fn find_last_finding(
 /// Continues the blame of a thread's file in the project index.
 pub struct ImportTracer<'a> {
     tracer: HistoryTracer,
-    /// The file in the thread's last commit, if git has it.
-    committed_file: Option<(GitFile, String)>,
+    checkout: GitCheckout,
+    /// The git revisions that may have the text from git, in the order in which they are tried.
+    revisions: Vec<Arc<str>>,
+    path: String,
+    /// All paths that the file has had in the thread.
+    paths: BTreeSet<Arc<str>>,
     text: &'a str,
+}
+
+/// The version of a thread's file in one commit.
+struct CommittedVersion {
+    file: GitFile,
+    text: String,
+    /// The bytes of its lines that the thread's text has too.
+    shared_size: usize,
+    /// The positions in the thread's text that continue here, each with the index of its finding.
+    positions: Vec<(Position, usize)>,
 }
 
 impl<'a> ImportTracer<'a> {
@@ -273,32 +287,23 @@ impl<'a> ImportTracer<'a> {
         text: &'a str,
     ) -> Result<Self> {
         let checkout = index.checkout.clone();
-        let commit = find_last_commit(document, version)?
-            .and_then(|commit| checkout.resolve_commit(&commit).ok());
-        // The commit may have the file at an earlier path, and another file at a later one.
-        let paths = document.list_file_paths(version, path)?;
-        let lines = HashSet::<_>::from_iter(text.lines());
-        let files = BTreeSet::from_iter(paths).into_iter().filter_map(|path| {
-            let file = GitFile {
-                commit: Some(commit.clone()?),
-                path: path.to_string(),
-            };
-            checkout.read_file(&file).ok().map(|text| (file, text))
-        });
-        let committed_file = files.max_by_key(|(file, text)| {
-            let shared_lines = text.lines().filter(|line| lines.contains(line));
-            (shared_lines.map(str::len).sum::<usize>(), file.path == path)
-        });
+        let mut revisions = list_last_commits(document, version)?;
+        revisions.push("MERGE_HEAD".into());
+        let paths = BTreeSet::from_iter(document.list_file_paths(version, path)?);
         let thread: ThreadName = document.get_source().get_thread().parse()?;
         let project = project.unwrap_or(thread.get_project()).to_owned();
         Ok(Self {
-            tracer: HistoryTracer::new(checkout, index.create_client()?, project),
-            committed_file,
+            tracer: HistoryTracer::new(checkout.clone(), index.create_client()?, project),
+            checkout,
+            revisions,
+            path: path.to_owned(),
+            paths,
             text,
         })
     }
 
-    /// Returns `None` without a cluster or a git checkout, and after a warning if `run` fails.
+    /// Returns `None` without a cluster, and after a warning if `run` fails. Without a git checkout,
+    /// the tracer only fetches messages.
     pub fn run_optional<T>(
         options: &BlameOptions<'_>,
         worktree: &mut Worktree,
@@ -307,7 +312,14 @@ impl<'a> ImportTracer<'a> {
         text: &'a str,
         run: impl FnOnce(Self) -> Result<T>,
     ) -> Option<T> {
-        let index = CheckoutIndex::find(worktree.get_layout().get_root())?;
+        let (config, root) = (
+            ServerConfig::find(None).ok()??,
+            worktree.get_layout().get_root(),
+        );
+        let checkout = GitCheckout::find(root).ok();
+        let has_git = checkout.is_some();
+        let checkout = checkout.unwrap_or_else(|| GitCheckout { root: root.into() });
+        let index = CheckoutIndex { config, checkout };
         let tracer = Self::open(
             &index,
             options.project,
@@ -316,6 +328,10 @@ impl<'a> ImportTracer<'a> {
             path,
             text,
         );
+        let tracer = tracer.map(|mut tracer| {
+            tracer.revisions.retain(|_| has_git);
+            tracer
+        });
         let report_error = |error: &anyhow::Error| {
             (options.warn)(&format!(
                 "cannot trace the text to other threads: {error:#}"
@@ -324,23 +340,75 @@ impl<'a> ImportTracer<'a> {
         tracer.and_then(run).inspect_err(report_error).ok()
     }
 
+    /// Returns the file at `revision`, if git has it.
+    fn read_version(&self, revision: &str) -> Option<CommittedVersion> {
+        let commit = self.checkout.resolve_commit(revision).ok()?;
+        let lines = HashSet::<_>::from_iter(self.text.lines());
+        // The commit may have the file at an earlier path, and another file at a later one.
+        let versions = self.paths.iter().filter_map(|path| {
+            let file = GitFile {
+                commit: Some(commit.clone()),
+                path: path.to_string(),
+            };
+            let text = self.checkout.read_file(&file).ok()?;
+            let shared_lines = text.lines().filter(|line| lines.contains(line));
+            Some(CommittedVersion {
+                shared_size: shared_lines.map(str::len).sum(),
+                file,
+                text,
+                positions: Vec::new(),
+            })
+        });
+        versions.max_by_key(|version| (version.shared_size, version.file.path == self.path))
+    }
+
+    /// Assigns each of `positions` to the first revision that has its whole line, or else to the most
+    /// similar one.
+    fn assign_positions(&self, mut positions: Vec<(Position, usize)>) -> Vec<CommittedVersion> {
+        let (lines, mut versions) = (Vec::from_iter(self.text.lines()), Vec::new());
+        for revision in &self.revisions {
+            if !positions.is_empty()
+                && let Some(mut version) = self.read_version(revision)
+            {
+                let hunks = diff_lines(&Vec::from_iter(version.text.lines()), &lines);
+                let changed_lines =
+                    HashSet::<_>::from_iter(hunks.into_iter().flat_map(|hunk| hunk.new));
+                (positions, version.positions) = (positions.into_iter())
+                    .partition(|((line, _), _)| changed_lines.contains(line));
+                versions.push(version);
+            }
+        }
+        if let Some(version) =
+            (versions.iter_mut()).min_by_key(|version| Reverse(version.shared_size))
+        {
+            version.positions.append(&mut positions);
+        }
+        versions.retain(|version| !version.positions.is_empty());
+        versions
+    }
+
     /// Returns a finding for each of the `offsets` in the thread's text.
     fn trace_offsets(&mut self, offsets: impl Iterator<Item = u64>) -> Result<Vec<Finding>> {
         let characters = list_positions(self.text);
         let positions =
             Vec::from_iter(offsets.map(|offset| characters[offset as usize].0).zip(0..));
-        let Some((file, committed_text)) =
-            self.committed_file.take().filter(|_| !positions.is_empty())
-        else {
-            return Ok(vec![Finding::default(); positions.len()]);
-        };
-        let mut committed_positions = vec![None; positions.len()];
-        for (position, index) in map_to_old_text(&committed_text, self.text, positions) {
-            committed_positions[index] = Some(position);
+        let mut findings = vec![Finding::default(); positions.len()];
+        let versions = self.assign_positions(positions);
+        if !versions.is_empty() {
+            self.tracer.fetch_start_time()?;
         }
-        self.tracer.fetch_start_time()?;
-        self.tracer
-            .trace_positions(file, &committed_text, committed_positions)
+        for version in versions {
+            let (positions, indexes): (Vec<_>, Vec<_>) =
+                map_to_old_text(&version.text, self.text, version.positions)
+                    .into_iter()
+                    .map(|(position, index)| (Some(position), index))
+                    .unzip();
+            let found = (self.tracer).trace_positions(version.file, &version.text, positions)?;
+            for (index, finding) in indexes.into_iter().zip(found) {
+                findings[index] = finding;
+            }
+        }
+        Ok(findings)
     }
 
     /// As [`Self::trace_offsets`], for a character or a line. Only a line has a deletion.

@@ -3,6 +3,7 @@
 //! `git blame` names the commit that last changed a line, and the project index names the threads
 //! that fit that commit. A character that the commit did not change continues in its parent.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -11,18 +12,21 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use cdg_delta::Certainty;
 use cdg_index::{
-    Answer, CharacterLink, CommitFile, Coverage, FileRecord, LineLinks, Query, ShorteningLink,
-    VersionCommits,
+    Alignment, Answer, CharacterLink, CommitFile, Coverage, FileRecord, ImportedCharacter,
+    LineLinks, Query, ShorteningLink, VersionCommits, compute_fingerprint, deduplicate_links,
 };
 use cdg_server::admin::AdminClient;
 use cdg_worktree::diff::{Replacement, diff_lines, diff_text};
 
+pub(super) const SUBMODULE_MODE: &str = "160000";
 /// With more ranges of lines than this, the whole file is blamed.
 const MAX_RANGE_COUNT: usize = 256;
 /// The largest value of git's `--max-age`.
 const MAX_TIME_S: u64 = i32::MAX as u64;
 /// How long before the project's first thread a commit is still examined, because its date may be wrong.
 const DATE_TOLERANCE_S: u64 = 30 * 24 * 3600;
+/// By how much the clocks of a thread and of a later commit may differ.
+const CLOCK_TOLERANCE_S: u64 = 24 * 3600;
 
 fn compute_start_time_s(project_start_ms: u64) -> u64 {
     (project_start_ms / 1000).saturating_sub(DATE_TOLERANCE_S)
@@ -40,6 +44,10 @@ impl GitCheckout {
     }
 
     pub fn run_git(&self, arguments: &[&str]) -> Result<String> {
+        Ok(String::from_utf8_lossy(&self.read_git_output(arguments)?).into_owned())
+    }
+
+    pub(super) fn read_git_output(&self, arguments: &[&str]) -> Result<Vec<u8>> {
         let mut command = Command::new("git");
         command.args(["--literal-pathspecs", "-c", "core.quotePath=false"]);
         let output = command
@@ -53,7 +61,30 @@ impl GitCheckout {
             arguments[0],
             String::from_utf8_lossy(&output.stderr).trim()
         );
-        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+        Ok(output.stdout)
+    }
+
+    /// Returns the innermost checked-out submodule that has `file`, or else this checkout, and the file there.
+    pub(super) fn enter_submodules(self, file: GitFile) -> Result<(Self, GitFile)> {
+        let mut splits = (file.path.match_indices('/'))
+            .map(|(index, _)| (&file.path[..index], &file.path[index + 1..]));
+        let is_checkout = |directory: &str| self.root.join(directory).join(".git").exists();
+        let Some((directory, path)) = splits.find(|(directory, _)| is_checkout(directory)) else {
+            return Ok((self, file));
+        };
+        let entry = match &file.commit {
+            Some(commit) => self.run_git(&["ls-tree", commit, "--", directory])?,
+            None => self.run_git(&["ls-files", "--stage", "--", directory])?,
+        };
+        if !entry.starts_with(SUBMODULE_MODE) {
+            return Ok((self, file));
+        }
+        let file = GitFile {
+            commit: (file.commit.as_ref()).and(entry.split_whitespace().nth(2).map(str::to_owned)),
+            path: path.to_owned(),
+        };
+        let root = self.root.join(directory);
+        Self { root }.enter_submodules(file)
     }
 
     pub fn read_file(&self, file: &GitFile) -> Result<String> {
@@ -79,6 +110,28 @@ impl GitCheckout {
                 old_text.join().expect("the read does not panic")?,
             ])
         })
+    }
+
+    /// Lists the fingerprints of the lines that commits since `time_s` have added to `file`, or removed.
+    fn list_changed_lines(&self, file: &GitFile, time_s: u64) -> Result<Vec<u64>> {
+        let patches = self.run_git(&[
+            "log",
+            "--follow",
+            "--format=",
+            "--unified=0",
+            "--no-color",
+            "--no-ext-diff",
+            "--no-textconv",
+            "--no-show-signature",
+            &format!("--max-age={}", time_s.min(MAX_TIME_S)),
+            file.commit.as_deref().unwrap_or("HEAD"),
+            "--",
+            &file.path,
+        ])?;
+        let lines = patches
+            .lines()
+            .filter_map(|line| line.strip_prefix(['+', '-']));
+        Ok(lines.map(compute_fingerprint).collect())
     }
 
     /// Returns whether one of `commits` is `ancestor`, or descends from it. Unknown commits do not.
@@ -172,23 +225,28 @@ impl Records {
         self.commits.iter().find(|commits| commits.describes(file))
     }
 
-    /// Links the lines at `line_indexes` of `file`, which is that of `commit`.
-    fn link_lines(
-        &self,
-        file: &CommitFile<'_>,
-        commit: &str,
-        line_indexes: &BTreeSet<usize>,
-    ) -> BTreeMap<usize, LineLinks> {
+    /// `file` is that of `commit`.
+    fn align_files<'a>(&self, file: &CommitFile<'a>, commit: &str) -> Alignment<'a> {
         let is_recorded = |file: &FileRecord| {
             self.find_commits(file)
                 .is_some_and(|commits| commits.is_recorded(commit))
         };
-        let alignment = file.align_files(self.files.clone(), is_recorded);
-        line_indexes
-            .iter()
-            .map(|&index| (index, alignment.link_line(index)))
-            .collect()
+        file.align_files(self.files.clone(), is_recorded)
     }
+}
+
+fn link_lines(
+    alignment: &Alignment<'_>,
+    line_indexes: &BTreeSet<usize>,
+) -> BTreeMap<usize, LineLinks> {
+    line_indexes
+        .iter()
+        .map(|&index| (index, alignment.link_line(index)))
+        .collect()
+}
+
+fn has_unlinked_character(links: &LineLinks) -> bool {
+    links.columns.iter().any(Vec::is_empty)
 }
 
 /// Lists the lines that `is_missing` selects by the links of their characters.
@@ -436,12 +494,13 @@ impl HistoryTracer {
             .flat_map(|hunk| hunk.new)
             .chain(blamed_lines.clone())
             .collect();
-        let commit_file = CommitFile {
+        let mut commit_file = CommitFile {
             path: &file.path,
             text: &text,
             added_lines,
             time_s: change.time_s,
             later_text,
+            earlier_fingerprints: Vec::new(),
         };
         let mut records = Records::default();
         if file.commit.is_some() {
@@ -456,19 +515,32 @@ impl HistoryTracer {
             self.add_records(file, &mut records, answer);
         }
         let commit = file.commit.as_deref().unwrap_or_default();
-        let mut links = records.link_lines(&commit_file, commit, &blamed_lines);
+        let mut alignment = records.align_files(&commit_file, commit);
+        let mut links = link_lines(&alignment, &blamed_lines);
         if file.commit.is_some() && !self.is_project_empty {
             // In a squash, the longest lines may all be from other threads.
-            let unlinked_lines =
-                select_lines(&links, |links| links.columns.iter().any(Vec::is_empty));
+            let unlinked_lines = select_lines(&links, has_unlinked_character);
             let record_count = records.files.len();
             for query in commit_file.create_remaining_queries(&self.project, &unlinked_lines) {
                 let answer = self.run_query(&query)?;
                 self.add_records(file, &mut records, answer);
             }
             if records.files.len() > record_count {
-                links = records.link_lines(&commit_file, commit, &blamed_lines);
+                alignment = records.align_files(&commit_file, commit);
+                links = link_lines(&alignment, &blamed_lines);
             }
+            // A thread's other lines may have been committed before, and changed since.
+            let unlinked_lines = select_lines(&links, LineLinks::is_empty);
+            if let Some(parent) = &change.parent
+                && let Some(start_s) = alignment.find_uncommitted_start_s(&unlinked_lines)
+            {
+                let start_s = start_s.saturating_sub(CLOCK_TOLERANCE_S);
+                commit_file.earlier_fingerprints =
+                    self.checkout.list_changed_lines(parent, start_s)?;
+                alignment = records.align_files(&commit_file, commit);
+                links.extend(link_lines(&alignment, &unlinked_lines));
+            }
+            self.link_imported_characters(&alignment, &old_lines, change.time_s, &mut links)?;
             let unlinked_lines = select_lines(&links, LineLinks::is_empty);
             if !unlinked_lines.is_empty() {
                 links.extend(self.link_without_date(file, commit_file, &unlinked_lines)?);
@@ -507,6 +579,51 @@ impl HistoryTracer {
         Ok(map_to_old_text(&old_text, &text, unlinked))
     }
 
+    /// Links the characters that a thread has from a commit which the history lacks, as after a squash.
+    /// A character from one of the parent's `old_lines` continues there instead.
+    fn link_imported_characters(
+        &mut self,
+        alignment: &Alignment<'_>,
+        old_lines: &[&str],
+        time_s: u64,
+        links: &mut BTreeMap<usize, LineLinks>,
+    ) -> Result<()> {
+        let mut pending = Vec::new();
+        for line in select_lines(links, has_unlinked_character) {
+            for (column, sources) in alignment
+                .list_imported_characters(line)
+                .into_iter()
+                .enumerate()
+            {
+                if links[&line].columns[column].is_empty() {
+                    pending.extend(sources.into_iter().map(|source| ((line, column), source)));
+                }
+            }
+        }
+        let old_fingerprints = LazyCell::new(|| {
+            BTreeSet::from_iter(old_lines.iter().copied().map(compute_fingerprint))
+        });
+        let mut visited = BTreeSet::new();
+        while !pending.is_empty() {
+            pending.retain(|entry| {
+                !old_fingerprints.contains(&entry.1.get_fingerprint())
+                    && visited.insert(entry.clone())
+            });
+            let (sources, mut files) = (pending.iter().map(|(_, source)| source), Vec::new());
+            for query in ImportedCharacter::create_queries(sources, &self.project, time_s) {
+                files.extend(self.run_query(&query)?.files.into_iter().map(Arc::new));
+            }
+            for ((line, column), source) in std::mem::take(&mut pending) {
+                let (found, earlier) = source.link_to_files(&files, time_s);
+                let own = &mut links.get_mut(&line).expect("it was selected").columns[column];
+                own.extend(found);
+                deduplicate_links(own);
+                pending.extend(earlier.into_iter().map(|source| ((line, column), source)));
+            }
+        }
+        Ok(())
+    }
+
     /// Links lines to the threads that made exactly this change after the commit's date, which a rebase
     /// or a wrong clock can set back. Ancestry takes the date's role: such a thread never had the commit.
     fn link_without_date(
@@ -532,7 +649,10 @@ impl HistoryTracer {
                 records.files.push(record);
             }
         }
-        Ok(records.link_lines(&commit_file, commit, line_indexes))
+        Ok(link_lines(
+            &records.align_files(&commit_file, commit),
+            line_indexes,
+        ))
     }
 
     /// Adds the files of `answer` to `records` that are new, and may be versions of `file`.

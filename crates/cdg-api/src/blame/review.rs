@@ -1,5 +1,6 @@
 //! Maps the hunks between two git commits to the prompts that wrote them.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
@@ -16,14 +17,14 @@ use super::committed::{
     select_project,
 };
 use super::git_history::{
-    Finding, GitCheckout, GitFile, HistoryTracer, Position, list_positions, list_shortened_lines,
+    Finding, GitCheckout, GitFile, HistoryTracer, Position, SUBMODULE_MODE, list_positions,
+    list_shortened_lines,
 };
 use super::options::BlameOptions;
 use super::prompts::{PromptList, PromptView};
 
 /// The work for a file mostly waits for git and the cluster.
 const THREAD_COUNT: usize = 16;
-const SUBMODULE_MODE: &str = "160000";
 
 #[derive(Serialize)]
 pub struct Review {
@@ -47,6 +48,9 @@ pub struct FileReview {
     /// `added`, `modified`, `renamed`, `deleted`, `binary` or `submodule`. The last three have no hunks.
     pub status: &'static str,
     pub hunks: Vec<HunkReview>,
+    /// The old and the new blob, if one of its names is not UTF-8. No thread can have such a file.
+    #[serde(skip)]
+    unnamed_blobs: Option<[String; 2]>,
 }
 
 #[derive(Serialize)]
@@ -140,12 +144,12 @@ pub fn review_commits(
         .flat_map(Finding::list_certain_links)
         .map(|(link, _)| get_message_key(link));
     let messages = fetch_messages(&mut tracer, keys.collect(), options.warn)?;
-    let mut prompts = PromptList::new(options.web_url);
+    let (mut prompts, mut missing_threads) = (PromptList::new(options.web_url), BTreeSet::new());
     for (file, hunks) in files.iter_mut().zip(traced_files) {
         for TracedHunk {
             lines,
             findings,
-            has_unrecorded_text,
+            mut has_unrecorded_text,
         } in hunks
         {
             let links = findings.iter().flat_map(Finding::list_certain_links);
@@ -155,9 +159,12 @@ pub fn review_commits(
             let mut certainties = BTreeMap::new();
             for (certainty, (thread, message)) in causes {
                 let chain = list_message_chain(&messages, &thread, message);
-                let index = (prompts.add_chain(&thread, chain.into_iter(), certainty))
-                    .with_context(|| format!("the project index has no message {message} of thread {thread:?}; try again"))?;
-                certainties.entry(index).or_insert(certainty);
+                if let Some(index) = prompts.add_chain(&thread, chain.into_iter(), certainty) {
+                    certainties.entry(index).or_insert(certainty);
+                } else {
+                    has_unrecorded_text = true;
+                    missing_threads.insert(thread);
+                }
             }
             file.hunks.push(HunkReview {
                 line: lines.new.start + 1,
@@ -172,6 +179,11 @@ pub fn review_commits(
             });
         }
     }
+    for thread in missing_threads {
+        (options.warn)(&format!(
+            "the project index lacks messages of thread {thread:?}, which may be deleted or not uploaded; its changes are listed as not recorded"
+        ));
+    }
     Ok(Review {
         base,
         head,
@@ -184,11 +196,19 @@ pub fn review_commits(
 }
 
 fn list_changed_files(checkout: &GitCheckout, base: &str, head: &str) -> Result<Vec<FileReview>> {
-    let output = checkout.run_git(&["diff-tree", "-r", "-z", "-M", base, head])?;
-    let (mut fields, mut files) = (output.split_terminator('\0'), Vec::new());
+    let output = checkout.read_git_output(&["diff-tree", "-r", "-z", "-M", base, head])?;
+    let fields = output
+        .split(|byte| *byte == 0)
+        .filter(|field| !field.is_empty());
+    let (mut fields, mut files) = (fields.map(String::from_utf8_lossy), Vec::new());
     while let Some(header) = fields.next() {
-        let mut read_path = || Some(fields.next()?.to_owned());
         let mut parse_entry = || {
+            let mut has_invalid_name = false;
+            let mut read_path = || {
+                let path = fields.next()?;
+                has_invalid_name |= matches!(path, Cow::Owned(_));
+                Some(path.into_owned())
+            };
             let change = header.rsplit(' ').next()?.chars().next()?;
             let old_path = if change == 'R' { read_path() } else { None };
             let status = match change {
@@ -204,11 +224,13 @@ fn list_changed_files(checkout: &GitCheckout, base: &str, head: &str) -> Result<
                 'R' => "renamed",
                 _ => "modified",
             };
+            let mut blobs = header.split(' ').skip(2).map(str::to_owned);
             Some(FileReview {
                 path: read_path()?,
                 old_path,
                 status,
                 hunks: Vec::new(),
+                unnamed_blobs: has_invalid_name.then_some([blobs.next()?, blobs.next()?]),
             })
         };
         files.push(parse_entry().context("cannot parse the output of `git diff-tree`")?);
@@ -233,7 +255,12 @@ fn trace_file(
     let file = create_file(head, &review.path);
     let old_file = (review.status != "added")
         .then(|| create_file(base, review.old_path.as_ref().unwrap_or(&review.path)));
-    let [text, old_text] = checkout.read_versions(&file, old_file.as_ref())?;
+    let read_blob = |blob: &str| checkout.run_git(&["cat-file", "blob", blob]);
+    let [text, old_text] = match &review.unnamed_blobs {
+        Some([_, blob]) if old_file.is_none() => [read_blob(blob)?, String::new()],
+        Some([old_blob, blob]) => [read_blob(blob)?, read_blob(old_blob)?],
+        None => checkout.read_versions(&file, old_file.as_ref())?,
+    };
     if text.contains('\0') {
         review.status = "binary";
         return Ok(Vec::new());
@@ -294,7 +321,7 @@ fn trace_file(
         file,
         &text,
         all_positions()
-            .map(|&(position, _)| Some(position))
+            .map(|&(position, _)| review.unnamed_blobs.is_none().then_some(position))
             .collect(),
         |index, commit| may_be_moved(index) || commits.contains(commit),
     )?;

@@ -292,10 +292,11 @@ impl Search<'_> {
                 TopDocs::with_limit(MAX_EXAMINED_FILE_COUNT).order_by_score(),
             ),
         )? {
-            let (file, commits, shortenings): (FileRecord, VersionCommits, _) =
+            let (file, commits, shortenings, imported_spans): (FileRecord, VersionCommits, _, _) =
                 read_record(&self.searcher, address)?;
             let file = FileRecord {
                 shortenings,
+                imported_spans,
                 ..file
             };
             let version_count = version_counts

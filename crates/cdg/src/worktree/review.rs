@@ -3,7 +3,7 @@
 use std::io;
 
 use anyhow::Result;
-use cdg_api::blame::{FileReview, GitCheckout, HunkReview, Review, review_commits};
+use cdg_api::blame::{FileReview, GitCheckout, HunkReview, PromptView, Review, review_commits};
 use cdg_api::messages::truncate_text;
 use cdg_client::sync::ServerConfig;
 
@@ -12,8 +12,10 @@ use super::blame::format_certainty;
 use super::messages::print_message;
 use super::output::{FormatArguments, Printer, Style, escape_controls, format_count, format_time};
 
-/// Forges limit the length of a comment.
-const MAX_MARKDOWN_PROMPT_LENGTH: usize = 2000;
+/// GitHub's limit for a comment is 65,536 characters. The rest is reserved for the notice of omissions.
+const MAX_MARKDOWN_LENGTH: usize = 65_000;
+/// The limits for one prompt. The first with which the comment fits is used.
+const MARKDOWN_PROMPT_LENGTHS: [usize; 5] = [2000, 1000, 500, 250, 120];
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Format {
@@ -120,48 +122,100 @@ fn format_code_span(text: &str) -> String {
     format!("{delimiter} {} {delimiter}", escape_controls(text))
 }
 
-/// Users' text appears only in code spans and blocks, so that it stays text.
-fn print_markdown(printer: &mut Printer, review: &Review) -> io::Result<()> {
-    printer.print_line(format!(
+/// Lines of Markdown that are printed or omitted together.
+type Block = Vec<String>;
+
+fn measure_block(block: &Block) -> usize {
+    let measure_line = |line: &String| escape_controls(line).encode_utf16().count() + 1;
+    block.iter().map(measure_line).sum()
+}
+
+fn measure_blocks(blocks: &[Block]) -> usize {
+    blocks.iter().map(measure_block).sum()
+}
+
+/// Keeps the first of `blocks` that fit into `max_length`, and returns the number of the others.
+fn truncate_blocks(blocks: &mut Vec<Block>, max_length: usize) -> usize {
+    let (count, mut length) = (blocks.len(), 0);
+    blocks.retain(|block| {
+        length += measure_block(block);
+        length <= max_length
+    });
+    count - blocks.len()
+}
+
+fn format_markdown_header(review: &Review) -> Block {
+    let title = format!(
         "## {} behind {}",
         format_count(review.prompts.len(), "prompt"),
         format_count(review.files.len(), "changed file")
-    ))?;
-    printer.print_line("")?;
+    );
     let project = format_code_span(&review.project);
     let empty_warning = review
         .is_project_empty
         .then(|| format!("project {project} has no indexed threads"));
-    for warning in empty_warning
-        .into_iter()
+    let warnings = (empty_warning.into_iter())
         .chain(review.coverage.format_warning())
-    {
-        printer.print_line(format!("Warning: {warning}."))?;
-        printer.print_line("")?;
-    }
+        .map(|warning| format!("Warning: {warning}."));
+    let paragraphs = [title].into_iter().chain(warnings);
+    paragraphs.flat_map(|line| [line, String::new()]).collect()
+}
+
+fn format_markdown_prompt(view: &PromptView, number: usize, max_length: usize) -> Block {
+    let (prompt, text) = (&view.prompt, truncate_text(&view.prompt.text, max_length));
+    let (author, thread) = (
+        format_code_span(&prompt.authorship.to_string()),
+        format_code_span(&view.thread),
+    );
+    let fence = create_delimiter(&text, 3);
+    let heading = format!(
+        "### [{number}] {author} in {thread}, {}",
+        format_time(prompt.time)
+    );
+    let lines = ["", &heading, "", &fence].into_iter().chain(text.lines());
+    // The last line makes each `[N]` a link.
+    let definition = format!("[{number}]: <{}>", view.link);
+    (lines.chain([&*fence, "", &definition]))
+        .map(str::to_owned)
+        .collect()
+}
+
+/// Users' text appears only in code spans and blocks, so that it stays text.
+fn print_markdown(printer: &mut Printer, review: &Review) -> io::Result<()> {
+    let header = format_markdown_header(review);
+    let max_length = MAX_MARKDOWN_LENGTH.saturating_sub(measure_block(&header));
+    let mut files = Vec::new();
     for file in &review.files {
-        printer.print_line(format!("- {}", format_file(file, format_code_span)))?;
-        (file.hunks.iter())
-            .try_for_each(|hunk| printer.print_line(format!("  - {}", format_hunk(hunk))))?;
+        files.push(vec![format!("- {}", format_file(file, format_code_span))]);
+        files.extend((file.hunks.iter()).map(|hunk| vec![format!("  - {}", format_hunk(hunk))]));
     }
-    for (view, number) in review.prompts.iter().zip(1..) {
-        let (prompt, text) = (
-            &view.prompt,
-            truncate_text(&view.prompt.text, MAX_MARKDOWN_PROMPT_LENGTH),
+    // If both lists are too long, each gets half of the comment.
+    let max_prompts_length = max_length - measure_blocks(&files).min(max_length / 2);
+    let mut prompts = Vec::new();
+    for length in MARKDOWN_PROMPT_LENGTHS {
+        let views = review.prompts.iter().zip(1..);
+        prompts = Vec::from_iter(
+            views.map(|(view, number)| format_markdown_prompt(view, number, length)),
         );
-        let (author, thread) = (
-            format_code_span(&prompt.authorship.to_string()),
-            format_code_span(&view.thread),
-        );
-        let fence = create_delimiter(&text, 3);
-        let heading = format!(
-            "### [{number}] {author} in {thread}, {}",
-            format_time(prompt.time)
-        );
-        let lines = ["", &heading, "", &fence].into_iter().chain(text.lines());
-        // The last line makes each `[N]` a link.
-        let definition = format!("[{number}]: <{}>", view.link);
-        (lines.chain([&*fence, "", &definition])).try_for_each(|line| printer.print_line(line))?;
+        if measure_blocks(&prompts) <= max_prompts_length {
+            break;
+        }
+    }
+    let prompt_count = truncate_blocks(&mut prompts, max_prompts_length);
+    let entry_count = truncate_blocks(&mut files, max_length - measure_blocks(&prompts));
+    let blocks = [header].into_iter().chain(files).chain(prompts);
+    blocks
+        .flatten()
+        .try_for_each(|line| printer.print_line(line))?;
+    if prompt_count + entry_count > 0 {
+        printer.print_line("")?;
+        printer.print_line(format!(
+            "To fit into a comment, this omits {} of the list of files, and {}. `cdg review {}..{}` shows all.",
+            format_count(entry_count, "line"),
+            format_count(prompt_count, "prompt"),
+            review.base,
+            review.head
+        ))?;
     }
     Ok(())
 }
