@@ -24,6 +24,12 @@ export class Connection {
   readonly #process: ChildProcessByStdio<Writable, Readable, null>;
   readonly #pending = new Map<number, PendingRequest>();
   #partialLine: Buffer[] = [];
+  /** The messages that wait behind a notification, in the order of the output. */
+  readonly #messages: Response[] = [];
+  #hasRecentResponse = false;
+  #isPaused = false;
+  /** Set while the end of the process waits behind `#messages`. */
+  #finishExit: (() => void) | undefined;
   #nextId = 0;
   #closeReason: string | undefined;
 
@@ -48,11 +54,14 @@ export class Connection {
     this.exitStatus = new Promise((resolve) => {
       this.#process.on("close", (status, signal) => {
         this.#closeReason ??= `cdg rpc exited with ${signal ?? `status ${status}`}`;
-        for (const request of this.#pending.values()) {
-          request.reject(new ProcessExitedError(`no response: ${this.#closeReason}`));
-        }
-        this.#pending.clear();
-        resolve(status);
+        this.#finishExit = () => {
+          for (const request of this.#pending.values()) {
+            request.reject(new ProcessExitedError(`no response: ${this.#closeReason}`));
+          }
+          this.#pending.clear();
+          resolve(status);
+        };
+        this.#dispatchMessages();
       });
     });
   }
@@ -88,9 +97,33 @@ export class Connection {
       const line = Buffer.concat([...this.#partialLine, chunk.subarray(start, end)]);
       this.#partialLine = [];
       start = end + 1;
-      this.#dispatchResponse(JSON.parse(line.toString()));
+      this.#messages.push(JSON.parse(line.toString()));
     }
     this.#partialLine.push(chunk.subarray(start));
+    this.#dispatchMessages();
+  }
+
+  /** A notification waits until the code that awaits the earlier responses has run. */
+  #dispatchMessages(): void {
+    if (this.#isPaused) {
+      return;
+    }
+    for (const [index, message] of this.#messages.entries()) {
+      if (message.id === undefined && this.#hasRecentResponse) {
+        this.#messages.splice(0, index);
+        this.#isPaused = true;
+        setImmediate(() => {
+          this.#isPaused = false;
+          this.#hasRecentResponse = false;
+          this.#dispatchMessages();
+        });
+        return;
+      }
+      this.#hasRecentResponse ||= message.id !== undefined;
+      this.#dispatchResponse(message);
+    }
+    this.#messages.length = 0;
+    this.#finishExit?.();
   }
 
   #dispatchResponse({ id, params, result, error }: Response): void {

@@ -28,6 +28,13 @@ pub struct Filter {
     pub until_ms: Option<u64>,
 }
 
+impl Filter {
+    /// Converts a path such as `./src/` to the form of [`Self::path`].
+    pub fn normalize_path(path: &str) -> String {
+        Vec::from_iter(path.split('/').filter(|name| !matches!(*name, "" | "."))).join("/")
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Query {

@@ -1,5 +1,6 @@
 //! JSON encoding of configuration files and database values.
 
+use std::borrow::Cow;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -13,6 +14,18 @@ pub fn decode_json<'a, T: Deserialize<'a>>(bytes: &'a [u8], name: impl ToString)
     serde_json::from_slice(bytes).map_err(|source| Error::Json {
         name: name.to_string(),
         source,
+    })
+}
+
+/// JavaScript writes half of a surrogate pair when it truncates a string, which is not Unicode.
+pub fn replace_lone_surrogates(input: &[u8]) -> Cow<'_, [u8]> {
+    let pattern = r"(?i-u)(\\\\|\\ud[89ab]..\\ud[c-f]..)|\\ud[89a-f]..";
+    let regex = regex::bytes::Regex::new(pattern).expect("the pattern is valid");
+    regex.replace_all(input, |captures: &regex::bytes::Captures<'_>| {
+        captures
+            .get(1)
+            .map_or(&br"\ufffd"[..], |valid| valid.as_bytes())
+            .to_vec()
     })
 }
 

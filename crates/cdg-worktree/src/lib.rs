@@ -85,6 +85,7 @@ pub use git_records::{
 };
 pub use handover::resume_thread;
 pub use hold_status::{HoldStatus, ReplacementStatus};
+pub use json::replace_lone_surrogates;
 pub use layout::Layout;
 pub use locks::retry_after_revocation;
 pub use origins::TracedSpan;

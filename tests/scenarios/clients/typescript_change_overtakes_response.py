@@ -7,8 +7,8 @@ Run `npm ci` in clients/typescript first.
 """
 
 # /// cases
-# read = { duration_s = 12, needs = ["node"], failure = 'got .*hello.[,\]]', intermittent = true }
-# since = { duration_s = 12, needs = ["node"], failure = 'got .*hello.[,\]]' }
+# read = { duration_s = 12, needs = ["node"] }
+# since = { duration_s = 12, needs = ["node"] }
 # ///
 
 import json

@@ -6,8 +6,8 @@ The person types at the end of a file and saves, while an agent's shell command 
 """
 
 # /// cases
-# backspace = { duration_s = 2, failure = 'got \(.unknown., .unknown., .Changed on disk' }
-# enter = { duration_s = 2, failure = 'got \(.unknown., .unknown., .Changed on disk' }
+# backspace = { duration_s = 2 }
+# enter = { duration_s = 2 }
 # ///
 
 import sys

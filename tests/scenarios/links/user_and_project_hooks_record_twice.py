@@ -5,8 +5,8 @@ settings and that of the project's for each event. Each prompt and call must be 
 """
 
 # /// cases
-# copilot = { duration_s = 3, failure = 'got ..prompt_count.: 2, .call_count.: 3' }
-# gemini = { duration_s = 3, failure = 'got ..prompt_count.: 2, .call_count.: 3' }
+# copilot = { duration_s = 3 }
+# gemini = { duration_s = 3 }
 # ///
 
 import json

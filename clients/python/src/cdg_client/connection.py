@@ -8,7 +8,6 @@ import queue
 import subprocess
 import threading
 from collections.abc import Mapping, Sequence
-from concurrent.futures import Future
 from typing import Any, NamedTuple
 
 from .errors import CdgError, ProcessExitedError
@@ -39,7 +38,8 @@ os.register_at_fork(
 
 
 class PendingRequest(NamedTuple):
-    future: Future[Any]
+    # It gets the result or an exception. An interrupt can leave the lock of a `Future` held.
+    outcome: queue.SimpleQueue[Any]
     method: str
     parameters: Mapping[str, object]
 
@@ -95,13 +95,15 @@ class Connection:
         request = {"jsonrpc": "2.0", "id": request_id, "method": method, "params": parameters}
         line = json.dumps(request, ensure_ascii=False, separators=(",", ":"), allow_nan=False)
         encoded_line = line.encode() + b"\n"
-        future: Future[Any] = Future()
+        outcome: queue.SimpleQueue[Any] = queue.SimpleQueue()
         with self._lock:
             if not self._is_open:
                 raise ProcessExitedError(f"cannot call {method}: cdg rpc has exited")
-            self._pending[request_id] = PendingRequest(future, method, parameters)
+            self._pending[request_id] = PendingRequest(outcome, method, parameters)
             self._lines.put(encoded_line)
-        return future.result()
+        if isinstance(result := outcome.get(), Exception):
+            raise result
+        return result
 
     def close(self) -> None:
         """End the input, and wait for the process to answer pending requests and exit."""
@@ -140,8 +142,8 @@ class Connection:
                         self._dispatch_message(line)
         finally:
             self._end_input()
-            for future, *_ in self._pending.values():
-                future.set_exception(ProcessExitedError("cdg rpc exited before it responded"))
+            for outcome, *_ in self._pending.values():
+                outcome.put(ProcessExitedError("cdg rpc exited before it responded"))
             self.notifications.close()
             with fork_lock:
                 _descriptors.remove(self._output.fileno())
@@ -152,12 +154,12 @@ class Connection:
         if "id" not in message:
             self.notifications.add_notification(message["params"], len(line))
             return
-        future, method, parameters = self._pending.pop(message["id"])
+        outcome, method, parameters = self._pending.pop(message["id"])
         if error := message.get("error"):
-            future.set_exception(CdgError(error["data"]["kind"], error["message"]))
+            outcome.put(CdgError(error["data"]["kind"], error["message"]))
             return
         self._update_session_state(method, parameters)
-        future.set_result(message["result"])
+        outcome.put(message["result"])
 
     def _update_session_state(self, method: str, parameters: Mapping[str, object]) -> None:
         """Record the effect of a successful request, even if its caller was interrupted."""

@@ -81,6 +81,19 @@ pub(crate) fn prepare_hook<'a>(
             Some((root, Recording::Enabled(_)))
                 if is_foreign_event(context, &root)?
                     || is_owned_by_candidate(context, &root, &candidates)? => {}
+            // The user's hook records this event too, and its payload has no ID that would reveal the repetition.
+            Some((root, Recording::Enabled(_)))
+                if !context.is_user_hook
+                    && context.agent != Agent::Generic
+                    && context
+                        .agent
+                        .get_adapter()
+                        .get_payload_converter()
+                        .is_some()
+                    && crate::hooks::has_duplicate_hooks(&root, context.agent) =>
+            {
+                return Ok(Vec::new());
+            }
             // The launcher has chosen the thread.
             Some((root, Recording::Enabled(_)))
                 if matches!(cdg_client::find_parent_message(), Ok(Some(_)))

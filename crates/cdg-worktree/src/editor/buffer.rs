@@ -333,7 +333,15 @@ impl EditorBuffer {
         if !self.has_unproven_change {
             self.first_unproven_sequence = self.last_sequence + 1;
         }
-        if (disk_text.as_ref()).is_some_and(|text| has_same_lines(text, &self.text)) {
+        // A reload cannot give the buffer a final newline that neither it nor the disk had, or remove one that both had.
+        let has_edited_ending = |disk_text: &String| {
+            has_saved_text
+                && [disk_text, &self.saved_text].map(|text| text.ends_with('\n'))
+                    == [!self.text.ends_with('\n'); 2]
+        };
+        if (disk_text.as_ref())
+            .is_some_and(|text| has_same_lines(text, &self.text) && !has_edited_ending(text))
+        {
             self.reload_time = Some(Instant::now());
             return Ok(());
         }

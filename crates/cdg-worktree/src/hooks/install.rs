@@ -98,6 +98,17 @@ pub fn has_hooks(root: &Path, agent: Agent) -> bool {
         .any(|path| list_programs(&path, agent).is_ok_and(|found| !found.is_empty()))
 }
 
+/// Returns whether `agent` runs an existing cdg from its user settings, and another hook of the project at `root`.
+pub fn has_duplicate_hooks(root: &Path, agent: Agent) -> bool {
+    let project_path = root.join(get_settings_path(agent));
+    let has_program = |path: &Path| {
+        list_programs(path, agent)
+            .is_ok_and(|programs| programs.iter().any(|program| program.exists()))
+    };
+    get_user_settings_path(agent)
+        .is_ok_and(|path| path != project_path && has_program(&project_path) && has_program(&path))
+}
+
 /// Lists the cdg executables that the file at `path` runs.
 fn list_programs(path: &Path, agent: Agent) -> Result<Vec<PathBuf>> {
     if let HookFormat::OwnFile(_) = agent.get_installation().hook_format {

@@ -30,8 +30,8 @@ use serde_json::{Value, json};
 pub use command_calls::CommandCall;
 pub use install::{USER_HOOK_OPTION, find_program_path, install_hooks, uninstall_hooks};
 pub(crate) use install::{
-    find_missing_program, install_user_hooks, list_settings_paths, read_user_settings,
-    repair_settings,
+    find_missing_program, has_duplicate_hooks, install_user_hooks, list_settings_paths,
+    read_user_settings, repair_settings,
 };
 
 use crate::agents::{Agent, COPILOT_VARIABLE, ProjectSource};

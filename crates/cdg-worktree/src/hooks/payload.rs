@@ -27,7 +27,7 @@ use crate::agents::neutral::{CallTarget, NeutralEvent, NeutralKind, ToolKind};
 use crate::agents::notification::{compute_schedule_digest, parse_notification};
 use crate::digest::compute_digest;
 use crate::error::{Error, Result};
-use crate::json::decode_json;
+use crate::json::{decode_json, replace_lone_surrogates};
 use crate::layout::{Layout, resolve_path};
 
 /// A longer ID is replaced by its hash, so that an external ID stays within its limit.
@@ -524,17 +524,5 @@ fn normalize_id(id: &Option<String>) -> Option<String> {
         compute_digest(id)
     } else {
         id.clone()
-    })
-}
-
-/// JavaScript writes half of a surrogate pair when it truncates a string, which is not Unicode.
-fn replace_lone_surrogates(input: &[u8]) -> Cow<'_, [u8]> {
-    let pattern = r"(?i-u)(\\\\|\\ud[89ab]..\\ud[c-f]..)|\\ud[89a-f]..";
-    let regex = regex::bytes::Regex::new(pattern).expect("the pattern is valid");
-    regex.replace_all(input, |captures: &regex::bytes::Captures<'_>| {
-        captures
-            .get(1)
-            .map_or(&br"\ufffd"[..], |valid| valid.as_bytes())
-            .to_vec()
     })
 }

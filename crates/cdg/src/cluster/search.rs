@@ -59,14 +59,11 @@ impl FilterArguments {
             since,
             until,
         } = self;
-        let normalize_path = |path: String| {
-            Vec::from_iter(path.split('/').filter(|name| !matches!(*name, "" | "."))).join("/")
-        };
         Filter {
             words,
             prefix,
             author,
-            path: path.map(normalize_path),
+            path: path.as_deref().map(Filter::normalize_path),
             git_branch,
             since_ms: since,
             until_ms: until,

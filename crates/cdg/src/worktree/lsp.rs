@@ -120,7 +120,9 @@ fn read_message(input: &mut impl BufRead) -> Result<Option<Message>> {
     input
         .take(length.context("a message has no Content-Length")?)
         .read_to_end(&mut body)?;
-    Ok(Some(serde_json::from_str(&String::from_utf8_lossy(&body))?))
+    let parse_body = |body: &[u8]| serde_json::from_str(&String::from_utf8_lossy(body));
+    let repair_body = |_| parse_body(&cdg_worktree::replace_lone_surrogates(&body));
+    Ok(Some(parse_body(&body).or_else(repair_body)?))
 }
 
 /// `lsp_types::Uri` refuses characters such as `[`, which some editors do not escape.

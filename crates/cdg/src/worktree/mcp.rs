@@ -27,6 +27,9 @@ const DEFAULT_ITEM_COUNT: usize = 20;
 /// A message can have many megabytes, which no model reads.
 const DEFAULT_TEXT_LENGTH: usize = 4000;
 
+/// Gemini CLI adds this parameter to every tool, for its own use, and passes it on.
+type SchedulingHint = serde::de::IgnoredAny;
+
 #[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct BlameParameters {
@@ -36,6 +39,9 @@ struct BlameParameters {
     line: usize,
     /// Counts characters from 1. Without it, the line's last change is traced
     column: Option<usize>,
+    #[serde(default, rename = "wait_for_previous")]
+    #[schemars(skip)]
+    _scheduling: SchedulingHint,
 }
 
 #[derive(Deserialize, schemars::JsonSchema)]
@@ -46,6 +52,9 @@ struct RangeParameters {
     /// Counts from 1
     first_line: usize,
     last_line: usize,
+    #[serde(default, rename = "wait_for_previous")]
+    #[schemars(skip)]
+    _scheduling: SchedulingHint,
 }
 
 #[derive(Deserialize, schemars::JsonSchema)]
@@ -59,6 +68,9 @@ struct SearchParameters {
     author: Option<String>,
     /// Default: 20
     limit: Option<usize>,
+    #[serde(default, rename = "wait_for_previous")]
+    #[schemars(skip)]
+    _scheduling: SchedulingHint,
 }
 
 #[derive(Deserialize, schemars::JsonSchema)]
@@ -72,6 +84,9 @@ struct TranscriptParameters {
     limit: Option<usize>,
     /// Where each text is cut. Default: 4000 characters
     max_text_length: Option<usize>,
+    #[serde(default, rename = "wait_for_previous")]
+    #[schemars(skip)]
+    _scheduling: SchedulingHint,
 }
 
 #[derive(Deserialize, schemars::JsonSchema)]
@@ -79,6 +94,9 @@ struct TranscriptParameters {
 struct ReviewParameters {
     /// Git revisions, as BASE..HEAD
     range: String,
+    #[serde(default, rename = "wait_for_previous")]
+    #[schemars(skip)]
+    _scheduling: SchedulingHint,
 }
 
 #[derive(Clone)]
@@ -119,7 +137,7 @@ impl Server {
                 .min(MAX_RESULT_COUNT - 1);
             let filter = Filter {
                 words: call.words,
-                path: call.path,
+                path: call.path.as_deref().map(Filter::normalize_path),
                 author: call.author,
                 ..Filter::default()
             };
