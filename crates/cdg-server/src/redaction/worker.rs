@@ -6,19 +6,24 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cdg_client::Document;
-use cdg_client::sync::{ServerConfig, SyncDriver};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncError};
 use cdg_core::{Occurrences, Redaction, SearchGap, SearchedBlobs, TextBounds};
 use cdg_delta::REDACTION_PLACEHOLDER;
 use cdg_graph::ActorId;
+use cdg_host::FingerprintSet;
 use cdg_index::{Result, SYNC_TIMEOUT, download_thread};
 
+use super::scanner::get_unix_ms;
 use super::wire::{ScanResult, ScanTask, ThreadReport};
+use crate::admin::{AdminClient, RemoteShard};
 use crate::secret::SCANNER_TOKEN_SUFFIX;
 use crate::worker::{WorkerSettings, connect_to_node, write_json_line};
 
 const NICENESS: i32 = 10;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CACHED_BLOB_COUNT: usize = 1 << 20;
 /// The bits of an actor that hold the tag. The other 40 stay random.
 const TAG_MASK: u64 = (1 << 24) - 1;
@@ -37,6 +42,8 @@ struct Matches {
     redactions: Vec<(Arc<str>, u64, Redaction)>,
     gaps: BTreeSet<SearchGap>,
     searched_blobs: SearchedBlobs,
+    /// Whether the thread keeps a text of the task, because its fingerprint has been removed since.
+    has_allowed_text: bool,
 }
 
 impl Matches {
@@ -152,9 +159,18 @@ impl Worker {
         let delta_count = replica.get_document().get_graph().get_delta_count();
         Ok(ScanResult {
             report,
-            scanned_delta_count: (!is_dry_run && !lacks_content).then_some(delta_count),
+            scanned_delta_count: (!is_dry_run && !lacks_content && !matches.has_allowed_text)
+                .then_some(delta_count),
             has_gaps: !matches.gaps.is_empty() || replica.get_document().has_redactions(),
         })
+    }
+
+    fn read_current_fingerprints(&self, thread: &str) -> Result<FingerprintSet> {
+        let thread = thread.parse()?;
+        let shard = cdg_wire::get_thread_shard(&thread, self.settings.config.shard_count);
+        let client = AdminClient::new(self.client_config.clone(), REQUEST_TIMEOUT)?;
+        let result = FingerprintSet::read(&mut RemoteShard(client), shard, &thread, get_unix_ms());
+        Ok(result.map_err(|error| SyncError::Unavailable(error.to_string().into()))?)
     }
 
     fn search_document(
@@ -188,6 +204,17 @@ impl Worker {
         }
         // Placeholders would be found again by every scan.
         texts.retain(|text, _| !text.trim_matches(REDACTION_PLACEHOLDER).is_empty());
+        // The download may have uploads that follow the removal of a fingerprint of the task.
+        if !texts.is_empty() {
+            let current = self.read_current_fingerprints(&task.thread)?;
+            let text_count = texts.len();
+            texts.retain(|text, _| {
+                current
+                    .recover_texts(&cluster, text.as_bytes(), true)
+                    .contains_key(text)
+            });
+            matches.has_allowed_text = texts.len() < text_count;
+        }
         for (text, user) in texts {
             let mut found = document.search_text_except(&text, clean_blobs)?;
             if !task.fingerprints.covers_project(&cluster, &text) {
