@@ -96,8 +96,9 @@ impl MessageEdits {
         Ok(())
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.edits.is_empty()
+    /// Returns whether an edit is known to have reached the version, whatever its files show.
+    pub fn has_confirmed_edit(&self) -> bool {
+        self.edits.iter().any(|(edit, _)| !edit.is_unconfirmed)
     }
 }
 

@@ -78,7 +78,7 @@ pub fn run_revert(arguments: RevertArguments) -> Result<ExitCode> {
     } = &edits;
     let plan = worktree.plan_revert(&edits, &filter.prefixes)?;
     ensure!(
-        !edits.is_empty(),
+        edits.has_confirmed_edit() || !plan.is_empty(),
         "message {message} has changed no file on this branch{}",
         String::from_iter(
             (plan.warnings.iter()).map(|note| format!("; {}", format_note("warning", note)))

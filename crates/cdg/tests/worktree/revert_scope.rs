@@ -101,7 +101,10 @@ fn deletions_on_a_git_branch_are_undone_only_after_its_merge() {
         if is_merged {
             checkout.run_steps("git merge -q --squash feature; git commit -qm squash");
         }
-        let output = checkout.run_steps(&format!("cdg revert {prompt}"));
+        let output = match is_merged {
+            true => checkout.run_steps(&format!("cdg revert {prompt}")),
+            false => checkout.run_failing(&format!("revert {prompt}")),
+        };
         assert!(output.contains("auth.py: an edit on another"), "{output}");
         assert_eq!(checkout.read_file("auth.py"), SOURCE, "{output}");
         assert_eq!(checkout.read_file("tax.py"), original);
