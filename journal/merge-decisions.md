@@ -45,9 +45,20 @@ The ledger is unchanged, and has no allowance. Each range was new, and was run b
 | Before | 40,000,000 | 100,000 | 3 |
 | With the first rules for edits, resolutions, twins and modes | 41,000,000 | 200,000 | 1 |
 | With all rules, before two were narrowed | 42,000,000 | 250,000 | 0 |
-| Final | 50,000,000 | 100,000 | 1 |
+| Final | 50,000,000 | 500,000 | 3, which the earlier engine has too |
 
-Of the merges of clean sides, 26.6% conflict, as before.
+The target of none in 1,000,000 is missed, and only half as many were run on the final engine. Its 0.6 in 100,000 is no proved gain over the earlier 1 to 3.
+None of its three violations drops a line: each shows one again or twice. Of the merges of clean sides, 26.5% conflict, against 26.6% before.
+
+`cdg-bench git-merges` gives the same counts as before: no wrong file, and extra conflicts in 6 of git/git's 5,051 clean files and 0 of psf/requests' 413. rust-lang/cargo was not run.
+
+`cdg-bench forks --interface library --forks 200` shows no difference beyond the noise. These are CPU times in ms of development builds, in three simultaneous pairs at a load of about 100.
+The storm was not timed.
+
+| | Before | After |
+| --- | --- | --- |
+| The first page of conflicts | 430, 463, 334 | 375, 358, 515 |
+| A merge, median of the last 20 | 25.4, 18.9, 19.2 | 18.8, 21.0, 19.6 |
 
 ## What remains
 
