@@ -6,6 +6,6 @@
 - Expected failure: `random_workflows::reductions::a_line_keeps_its_prompt_if_it_moves_after_an_autostash_conflict`
 - Finder: the random workflow test, seed 31125, which **still fails**
 - Symptom: A guest's agents had added three lines to the conflicting file. The thread has git's deletion of them, and then the moved line as a manual edit without an origin. No text is lost.
-- Cause: Not confirmed. Probably the search for a move into another file omits the lines that git's change has deleted in the same scan. A script with one line and no guest kept the prompt.
-- Fix: None yet.
+- Cause: The origin index of that history shows it. One scan records git's removal of the stashed lines, and a later one finds the line in the other file. Text that git removed in another scan and another file needs 120 letters and digits, and the line has 29.
+- Fix: None yet. A limit of 20 there was rejected without a run: after a `git switch`, a common line that someone types in any file would get the other branch's prompt. The search needs evidence that git has applied the stash since.
 - Test: the shrunk history, an expected failure
