@@ -27,6 +27,7 @@ that thread look abandoned.
 
 ## Cost
 
-The records' encoding changed, so an upgraded node rebuilds its index. Answers carry the spans at their end, where release 0.4 ignores them.
+Records and answers carry the spans at their end, where release 0.4 ignores them. A thread that 0.4 has indexed has none until it is indexed again.
+The first version forced a rebuild at the upgrade. That was withdrawn, because [a large archived thread is slow to index](bugs/archived_thread_is_not_indexed.md), and would have left the search.
 Indexing reads a file once more for each import or change by git whose text is near an edit. The time and size were not measured.
 A node's viewer has no git history, and does not use the spans.

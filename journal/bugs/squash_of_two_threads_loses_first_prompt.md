@@ -7,5 +7,5 @@
 - Symptom: In a plain clone, `not recorded`, with complete coverage. Untouched lines keep the prompt. After `ruff format` or a parameter rename, all three lines of a function lost it. `cdg review` marks such a hunk `not recorded`.
 - Expected: The function's name leads to prompt 1, as in the author's checkout, or if both prompts are in one conversation.
 - Cause: The second thread has the characters from its import, the first thread has only another form of the line, and the squash dropped the commit between them.
-- Fix: The index stores the line in which git wrote each kept character, and blame follows it to the earlier thread. See [the design](../imported-lines.md). Cost: an upgraded node rebuilds its index.
+- Fix: The index stores the line in which git wrote each kept character, and blame follows it to the earlier thread. See [the design](../imported-lines.md).
 - Test: the scenario

@@ -105,7 +105,7 @@ impl Storage {
         let mut schema = Schema::builder();
         schema.add_text_field("keys", STRING);
         // The name has the version of the records' encoding. An index with another schema is rebuilt.
-        schema.add_bytes_field("record_3", STORED);
+        schema.add_bytes_field("record_2", STORED);
         for name in ["shard", "start_time", "end_time"]
             .into_iter()
             .chain(REVISION_FIELD_NAMES)

@@ -104,7 +104,9 @@ fn read_record<T: DeserializeOwned>(searcher: &Searcher, address: DocAddress) ->
     let bytes = document
         .get_first(RECORD)
         .and_then(|value| value.as_bytes());
-    Ok(postcard::from_bytes(bytes.unwrap_or_default())?)
+    // The zero encodes the imported spans as empty in a file of release 0.4, and is otherwise ignored.
+    let bytes = [bytes.unwrap_or_default(), &[0]].concat();
+    Ok(postcard::from_bytes(&bytes)?)
 }
 
 impl Storage {
