@@ -11,16 +11,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cdg_delta::Certainty;
-use cdg_graph::DeltaId;
 use imara_diff::{Algorithm, Diff, InternedInput};
 use rustc_hash::FxHashSet;
 
-use crate::record::{Insertion, LineRecord, compute_fingerprint, compute_weight, hash_content};
-use crate::{Cause, FileRecord, IMPORT_AUTHOR, ImportedCharacter, Query, deduplicate_links};
+use crate::record::{
+    Insertion, LineRecord, MAX_QUERY_LINE_COUNT, MIN_RUN_WEIGHT, compute_fingerprint,
+    compute_weight, hash_content,
+};
+use crate::{
+    CharacterLink, FileRecord, IMPORT_AUTHOR, ImportedCharacter, Query, deduplicate_links,
+};
 
-pub(crate) const MAX_QUERY_LINE_COUNT: usize = 64;
-/// Consecutive equal lines with less weight than this can be a coincidence.
-pub(crate) const MIN_RUN_WEIGHT: usize = 16;
 /// The most lines of either file between two equal lines of one run.
 const MAX_GAP_LINE_COUNT: usize = 3;
 /// Bounds the time of [`extend_run`] in a repetitive file.
@@ -38,18 +39,6 @@ pub struct CommitFile<'a> {
     pub later_text: &'a str,
     /// The fingerprints of lines that earlier commits had. A thread's version may still have them.
     pub earlier_fingerprints: Vec<u64>,
-}
-
-#[derive(Clone, Debug)]
-pub struct CharacterLink {
-    /// The version in which the character was found, and its offset there.
-    pub file: Arc<FileRecord>,
-    pub offset: u64,
-    pub delta: DeltaId,
-    pub depth: u64,
-    pub time_ms: u64,
-    /// It is exact only if the thread has recorded the commit, and has exactly its version of the file.
-    pub cause: Cause,
 }
 
 /// The edits that may have changed a line. A list is empty if that change is older than the commit, or

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use cdg_delta::Certainty;
 
-use crate::alignment::{MAX_QUERY_LINE_COUNT, MIN_RUN_WEIGHT};
-use crate::record::{ImportedLine, LineRecord};
+use crate::record::{ImportedLine, LineRecord, MAX_QUERY_LINE_COUNT, MIN_RUN_WEIGHT};
 use crate::{CharacterLink, FileRecord, IMPORT_AUTHOR, Query};
 
 /// A character that git wrote into `thread`, in the line that had it then.
@@ -140,17 +139,4 @@ impl ImportedCharacter {
         }
         (links, earlier)
     }
-}
-
-/// Keeps one of `links` for each message.
-pub fn deduplicate_links(links: &mut Vec<CharacterLink>) {
-    links.sort_by_key(|link| {
-        (
-            link.cause.thread.clone(),
-            link.cause.message,
-            link.cause.certainty,
-            link.time_ms,
-        )
-    });
-    links.dedup_by_key(|link| (link.cause.thread.clone(), link.cause.message));
 }

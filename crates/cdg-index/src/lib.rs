@@ -7,6 +7,7 @@
 
 mod alignment;
 mod catch_up;
+mod character_link;
 mod checkpoint;
 mod connection;
 mod delta_times;
@@ -24,10 +25,11 @@ mod storage;
 mod words;
 mod worker;
 
-pub use alignment::{Alignment, CharacterLink, CommitFile, LineLinks, ShorteningLink};
+pub use alignment::{Alignment, CommitFile, LineLinks, ShorteningLink};
+pub use character_link::{CharacterLink, deduplicate_links};
 pub use download::{SYNC_TIMEOUT, download_thread};
 pub use extraction::IMPORT_AUTHOR;
-pub use imported_links::{ImportedCharacter, deduplicate_links};
+pub use imported_links::ImportedCharacter;
 pub use messages::{Backlog, ShardState, WorkerInput, WorkerOutput};
 pub use query::{Answer, Coverage, Filter, MAX_RESULT_COUNT, Query, Scope};
 pub use record::{

@@ -9,6 +9,10 @@ use cdg_host::ThreadRevision;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) const MAX_QUERY_LINE_COUNT: usize = 64;
+/// Consecutive equal lines with less weight than this can be a coincidence.
+pub(crate) const MIN_RUN_WEIGHT: usize = 16;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ThreadRecord {
     pub name: String,

@@ -272,7 +272,9 @@ impl Capture {
     /// Returns whether `state` has a removal, and git has run in `repository` since the previous scan.
     fn has_possible_git_removal(&self, repository: &Repository, state: &DiskState) -> Result<bool> {
         Ok(state.changes.iter().any(|change| change.content.is_none())
-            && repository.has_run_since(ScanTime::load(&self.layout)?))
+            && (ScanTime::load(&self.layout)?).is_none_or(|scan_time| {
+                repository.has_run_recently(|time| scan_time.precedes(time))
+            }))
     }
 
     /// Returns the removals of `state` that git's index lacks, if a failed git command may have made any.

@@ -5,10 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use cdg_delta::FileMode;
 use serde::{Deserialize, Serialize};
 
-use super::failed_checkouts::UnstagedRemovals;
 use super::{Repository, TreeEntry, split_fields};
 use crate::disk::content::{FileContent, decode_mode, encode_mode};
 use crate::error::Result;
+
+/// The files that a scan has found removed, and that git's index still has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnstagedRemovals {
+    /// `HEAD` at that scan.
+    pub head: String,
+    pub paths: BTreeSet<String>,
+}
 
 /// Bounds the memory of [`CommittedFiles`].
 const MAX_LATER_PATH_COUNT: usize = 1000;

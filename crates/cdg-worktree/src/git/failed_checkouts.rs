@@ -6,22 +6,12 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
 use super::history::is_null_object;
-use super::{Repository, Settings};
+use super::{Repository, Settings, UnstagedRemovals};
 use crate::error::Result;
 
 /// Only the references with the latest commits count as targets, because each costs a diff.
 const MAX_TARGET_COUNT_OPTION: &str = "--count=20";
-
-/// The files that a scan has found removed, and that git's index still has.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UnstagedRemovals {
-    /// `HEAD` at that scan.
-    pub head: String,
-    pub paths: BTreeSet<String>,
-}
 
 impl Repository {
     /// Lists the paths of `unstaged` that the start of a checkout of a reference explains.

@@ -30,10 +30,10 @@ use parking_lot::Mutex;
 
 pub(crate) use baseline::{
     BaselineFile, CommittedFiles, GitBaseline, GitBlob, PathBlobs, UnscannedCommits,
+    UnstagedRemovals,
 };
 pub(crate) use conversion::{Conversion, ConversionReport};
 pub(crate) use export::CommitBuilder;
-pub(crate) use failed_checkouts::UnstagedRemovals;
 pub(crate) use history::{Movement, MovementKind};
 pub(crate) use labels::{DiskFile, GitLabels};
 pub(crate) use objects::{TreeEntry, compute_object_id};

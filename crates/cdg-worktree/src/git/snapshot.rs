@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use super::submodules::{MODULES_FILE_NAME, Submodule, is_in_submodule};
 use super::{PathBlobs, Repository, compute_fingerprint};
-use crate::admission::scan_time::ScanTime;
 use crate::clock::{convert_to_ms, get_time_ms};
 use crate::error::Result;
 use crate::platform::may_have_writer;
@@ -365,11 +364,10 @@ impl Repository {
         })
     }
 
-    /// Returns whether a git command may have taken or released a lock since `time`. One that fails
+    /// Returns whether a git command may have taken or released a lock at a time that `is_recent`. One that fails
     /// leaves no other trace of the files that it has removed.
-    pub(crate) fn has_run_since(&self, time: Option<ScanTime>) -> bool {
-        let write_time = get_modification_time(&self.git_directory);
-        (time.zip(write_time)).is_none_or(|(time, write_time)| time.precedes(write_time))
+    pub(crate) fn has_run_recently(&self, is_recent: impl FnOnce(SystemTime) -> bool) -> bool {
+        get_modification_time(&self.git_directory).is_none_or(is_recent)
             || self.git_directory.join("index.lock").exists()
     }
 

@@ -14,6 +14,7 @@ mod other_thread;
 mod text;
 mod tracked_text;
 mod unrecorded_writes;
+mod writes_after_git;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Bound::{Included, Unbounded};

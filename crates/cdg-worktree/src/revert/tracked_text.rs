@@ -10,7 +10,7 @@ use cdg_delta::{Certainty, CharacterId, FileId, Operation, Origin, Role};
 use cdg_diff::{Replacement, diff_lines, diff_text};
 use cdg_graph::DeltaId;
 
-use super::git_restorations::WritesAfterGit;
+use super::writes_after_git::WritesAfterGit;
 use crate::error::Result;
 use crate::file_update::Hunk;
 use crate::git_records::IMPORT_AUTHOR;
