@@ -19,6 +19,8 @@ pub struct AllowedTexts {
     shared: AllowedHashes,
     /// The texts whose length the cluster's fingerprints do not cover.
     local: AllowedHashes,
+    /// The texts that this repository has redacted again, and that the cluster may still allow.
+    revoked: AllowedHashes,
 }
 
 fn get_path(layout: &Layout) -> PathBuf {
@@ -39,16 +41,24 @@ impl AllowedTexts {
     }
 
     pub(crate) fn contains(&self, text: impl AsRef<[u8]>) -> bool {
-        self.shared.contains(text.as_ref()) || self.local.contains(text.as_ref())
+        let text = text.as_ref();
+        (self.shared.contains(text) || self.local.contains(text)) && !self.revoked.contains(text)
     }
 }
 
 impl Layout {
     /// Starts or ends the masking of `text` in the directories of this repository.
     pub fn set_text_allowed(&self, text: &str, is_allowed: bool) -> Result<()> {
-        self.update_allowed_texts(|texts| match FINGERPRINT_TEXT_BYTES.contains(&text.len()) {
-            true => texts.shared.set_allowed(text.as_bytes(), is_allowed),
-            false => texts.local.set_allowed(text.as_bytes(), is_allowed),
+        self.update_allowed_texts(|texts| {
+            let hashes = match FINGERPRINT_TEXT_BYTES.contains(&text.len()) {
+                true => &mut texts.shared,
+                false => &mut texts.local,
+            };
+            // Only the hash of a text that was once allowed is kept, because a secret could be guessed from it.
+            if is_allowed || hashes.contains(text.as_bytes()) {
+                hashes.set_allowed(text.as_bytes(), is_allowed);
+                texts.revoked.set_allowed(text.as_bytes(), !is_allowed);
+            }
         })
     }
 

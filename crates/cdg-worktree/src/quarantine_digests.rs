@@ -126,7 +126,9 @@ pub struct QuarantineDigests {
     files: Vec<DigestFile>,
     /// Fragments of redacted texts whose files may yet be quarantined.
     pending_fragments: Vec<ErasedDigest>,
-    /// Whether `pending_fragments` lacks those that a recorded file has.
+    /// Fragments of redacted texts that are whole on disk, where an agent may read them.
+    restored_fragments: Vec<ErasedDigest>,
+    /// Whether both lack those that a recorded file has.
     is_pending_checked: bool,
     /// Redacted texts that have returned to a file.
     whole_texts: Vec<ErasedDigest>,
@@ -157,18 +159,27 @@ impl QuarantineDigests {
         self.pending_fragments.extend(fragments);
     }
 
+    pub fn add_restored_fragments(&mut self, fragments: Vec<ErasedDigest>) {
+        self.restored_fragments.extend(fragments);
+    }
+
     pub fn add_whole_texts(&mut self, texts: Vec<ErasedDigest>) {
         self.whole_texts.extend(texts);
     }
 
     /// Removes the pending fragments that `content` has, because a thread records it.
     pub fn remove_pending_matches(&mut self, content: &[u8]) {
-        let matches = find_digest_matches(&self.pending_fragments, content).into_iter();
-        for index in BTreeSet::from_iter(matches.map(|(index, _)| index))
-            .into_iter()
-            .rev()
-        {
-            self.pending_fragments.swap_remove(index);
+        for fragments in [&mut self.pending_fragments, &mut self.restored_fragments] {
+            if fragments.is_empty() {
+                continue;
+            }
+            let matches = find_digest_matches(&*fragments, content).into_iter();
+            for index in BTreeSet::from_iter(matches.map(|(index, _)| index))
+                .into_iter()
+                .rev()
+            {
+                fragments.swap_remove(index);
+            }
         }
     }
 
@@ -188,14 +199,16 @@ impl QuarantineDigests {
     }
 
     /// Fails with [`Error::UncheckedFragments`] if the result may depend on that check, which is too
-    /// slow to precede every message.
-    pub fn mask_text<'a>(&self, text: &'a str) -> Result<Cow<'a, str>> {
-        if !self.is_pending_checked
-            && !find_digest_matches(&self.pending_fragments, text.as_bytes()).is_empty()
-        {
+    /// slow to precede every message. `is_typed` says that a person wrote `text`.
+    pub fn mask_text<'a>(&self, text: &'a str, is_typed: bool) -> Result<Cow<'a, str>> {
+        let restored = self.restored_fragments.iter().filter(|_| !is_typed);
+        let matches = find_digest_matches(restored.chain(&self.pending_fragments), text.as_bytes());
+        if !self.is_pending_checked && !matches.is_empty() {
             return Err(Error::UncheckedFragments);
         }
-        Ok(match &self.find_ranges(text.as_bytes())[..] {
+        let mut ranges = self.find_ranges(text.as_bytes());
+        ranges.extend(matches.into_iter().map(|(_, range)| range));
+        Ok(match &ranges[..] {
             [] => text.into(),
             ranges => mask_byte_ranges(text, ranges).into(),
         })

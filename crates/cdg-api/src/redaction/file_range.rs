@@ -79,6 +79,22 @@ impl FileRange {
         Ok(())
     }
 
+    /// Returns the text of a range that is only a part of a text file.
+    pub(super) fn read_text(&self, store: &Store) -> Result<Option<String>> {
+        let Some(length) = self.length.filter(|_| !self.version.is_empty()) else {
+            return Ok(None);
+        };
+        let mut replica = Replica::from_store(store.clone(), &get_default_author())?;
+        let bytes = (replica.get_document()).read_file_bytes(&self.version, &self.path)?;
+        let select_range = |text: &str| {
+            text.chars()
+                .skip(self.offset as usize)
+                .take(length as usize)
+                .collect()
+        };
+        Ok(str::from_utf8(&bytes).ok().map(select_range))
+    }
+
     /// Selects `version` if it has a file at `path`.
     fn select_version(
         &mut self,

@@ -63,6 +63,11 @@ impl Redactor<'_> {
         }
         if let Target::Range(range) = &mut self.request.target {
             range.resolve_version(&store, layout.as_ref())?;
+            if let Some(layout) = layout.as_ref().filter(|_| !self.request.is_dry_run)
+                && let Some(text) = range.read_text(&store)?
+            {
+                set_forms_allowed(layout, &text, false)?;
+            }
         }
         let name: ThreadName = store.get_thread().parse()?;
         let project_text =

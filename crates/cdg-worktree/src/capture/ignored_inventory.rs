@@ -1,4 +1,4 @@
-//! The names and sizes of the files in ignored directories, which no scan enters.
+//! The names and sketches of the files in ignored directories, which no scan enters.
 //!
 //! A file that is moved out of one and then saved has a new inode. Only its absence from the
 //! directory tells it from a new file. Builds remove ignored files all the time, so only a new file
@@ -11,6 +11,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::Capture;
+use super::sketches::{ContentHashes, Sketch};
 use crate::clock::get_time_ms;
 use crate::disk::handle::Metadata;
 use crate::disk::join_path;
@@ -20,13 +21,13 @@ use crate::error::Result;
 const INVENTORY_KEY: &str = "ignored_inventory";
 /// These bound what the inventory adds to each full scan. The ignored directories share them equally.
 const MAX_DIRECTORY_COUNT: usize = 256;
-const MAX_NAME_COUNT: usize = 4096;
+const MAX_NAME_COUNT: usize = 2048;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Listing {
     /// 0 if the directory must be listed again.
     fingerprint: u64,
-    sizes: BTreeMap<String, u64>,
+    files: BTreeMap<String, Sketch>,
     subdirectories: Vec<String>,
 }
 
@@ -36,19 +37,20 @@ pub(super) struct IgnoredInventory {
     listings: BTreeMap<String, Listing>,
 }
 
-/// The name and size of each file that has left an ignored directory.
-pub(super) struct RemovedFiles(Vec<(String, u64)>);
+/// The name and sketch of each file that has left an ignored directory.
+pub(super) struct RemovedFiles(Vec<(String, Sketch)>);
 
 impl RemovedFiles {
-    /// Returns whether one of them has the stem of `path`, or its extension and a similar size.
-    pub fn may_include(&self, path: &str, size: u64) -> bool {
-        let path = Path::new(path);
-        self.0.iter().any(|(name, old_size)| {
-            let name = Path::new(name);
-            name.file_stem() == path.file_stem()
-                || (name.extension() == path.extension()
-                    && size.abs_diff(*old_size) <= size.min(*old_size))
-        })
+    /// Returns whether one of them has the name of the file at `path`, or similar content. One that
+    /// cannot be read may be any.
+    pub fn may_include(&self, path: &Path) -> bool {
+        if self.0.is_empty() {
+            return false;
+        }
+        let Ok(content) = ContentHashes::read(path) else {
+            return true;
+        };
+        (self.0.iter()).any(|(name, sketch)| path.ends_with(name) || content.resembles(sketch))
     }
 }
 
@@ -67,9 +69,12 @@ fn read_listing(path: &Path, old: Option<&Listing>, max_name_count: usize) -> Op
         let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata()) else {
             continue;
         };
-        match metadata.is_dir() {
-            true => listing.subdirectories.push(name),
-            false => drop(listing.sizes.insert(name, metadata.len())),
+        if metadata.is_dir() {
+            listing.subdirectories.push(name);
+        } else {
+            let old = old.and_then(|old| old.files.get(&name));
+            let sketch = Sketch::update(old, &entry.path(), &metadata);
+            listing.files.insert(name, sketch);
         }
     }
     listing.subdirectories.sort_unstable();
@@ -89,7 +94,7 @@ impl IgnoredInventory {
                 read_listing(&root.join(&path), old.listings.get(&path), name_count)
             {
                 name_count =
-                    name_count.saturating_sub(listing.sizes.len() + listing.subdirectories.len());
+                    name_count.saturating_sub(listing.files.len() + listing.subdirectories.len());
                 pending_paths.extend(
                     listing
                         .subdirectories
@@ -144,10 +149,9 @@ impl IgnoredInventory {
             {
                 continue;
             }
-            let sizes = listing.sizes.iter();
-            let removed =
-                sizes.filter(|(name, _)| directory.join(name).symlink_metadata().is_err());
-            files.extend(removed.map(|(name, size)| (name.clone(), *size)));
+            let removed = (listing.files.iter())
+                .filter(|(name, _)| directory.join(name).symlink_metadata().is_err());
+            files.extend(removed.map(|(name, sketch)| (name.clone(), sketch.clone())));
         }
         RemovedFiles(files)
     }

@@ -29,6 +29,7 @@ mod removed_files;
 pub(crate) mod restarts;
 mod saved_commits;
 pub mod scanning;
+mod sketches;
 pub mod spool;
 mod submodules;
 mod temporary_copies;

@@ -86,7 +86,7 @@ impl Capture {
         let statuses = self.inspect_unrecorded_paths(scan)?;
         let index = self.index_provenance(scan, rules, &state, &seen, &statuses)?;
         update.has_private_removal = index.has_private_removal;
-        let mut facts = self.collect_facts(&state, &index, &statuses, written_paths)?;
+        let mut facts = self.collect_facts(scan, &state, &index, &statuses, written_paths)?;
         update.delayed_paths =
             self.mark_temporary_copies(scan, rules, &mut facts, written_paths)?;
         self.mark_tracked_files(
@@ -159,6 +159,7 @@ impl Capture {
     /// name gets those that it would have under its final name, while its birth is still recent.
     fn collect_facts(
         &self,
+        scan: &Scan,
         state: &AdmissionState,
         index: &ProvenanceIndex,
         statuses: &FileStatuses,
@@ -197,9 +198,13 @@ impl Capture {
         {
             let removed_files =
                 (self.load_ignored_inventory()?).list_removed_files(self.layout.get_root());
+            // A build's output has the name and the text of its source, which may be the file that has moved.
+            let moved_names =
+                HashSet::<_>::from_iter(scan.list_removals().map(|(path, _)| split_path(path).1));
             for (path, facts) in &mut all_facts {
-                facts.has_private_removal |=
-                    removed_files.may_include(path, statuses[path].metadata.len());
+                facts.has_private_removal |= facts.provenance == Provenance::Unknown
+                    && !moved_names.contains(split_path(path).1)
+                    && removed_files.may_include(&self.layout.get_root().join(path));
             }
         }
         all_facts.extend(index.ignored_moves.iter().map(|path| {

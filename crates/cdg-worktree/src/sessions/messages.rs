@@ -313,7 +313,7 @@ impl SessionWriter<'_, '_> {
             let parent = root.filter(|_| event.conversation.subagent.is_some());
             self.transaction.set_author(self.user);
             return self
-                .append_chunks(Role::User, &instruction.text, parent, Some(&id))
+                .append_chunks(Role::User, &instruction.text, parent, Some(&id), true)
                 .map(Some);
         }
         for location in [&context.queued_prompt, &context.prompt] {
@@ -606,7 +606,8 @@ impl SessionWriter<'_, '_> {
                 .is_none(),
             None => true,
         };
-        let message = self.append_chunks(role, text, parent, external_id.as_deref())?;
+        let message =
+            self.append_chunks(role, text, parent, external_id.as_deref(), is_from_user)?;
         self.write_model(event, message, parent.filter(|_| has_new_model))?;
         Ok(message)
     }
@@ -617,13 +618,14 @@ impl SessionWriter<'_, '_> {
         text: &str,
         parent: Option<DeltaId>,
         external_id: Option<&str>,
+        is_from_user: bool,
     ) -> Result<DeltaId> {
         if let Some(external_id) = external_id
             && let Some(message) = self.transaction.find_external_message(external_id)?
         {
             return Ok(message);
         }
-        let text = self.quarantine_digests.mask_text(text)?;
+        let text = self.quarantine_digests.mask_text(text, is_from_user)?;
         let (chunk, rest) = split_chunk(&text);
         let message = self
             .transaction
@@ -633,7 +635,7 @@ impl SessionWriter<'_, '_> {
     }
 
     pub fn extend_message(&mut self, message: DeltaId, text: &str) -> Result<()> {
-        self.write_chunks(message, &self.quarantine_digests.mask_text(text)?)
+        self.write_chunks(message, &self.quarantine_digests.mask_text(text, false)?)
     }
 
     fn write_chunks(&mut self, message: DeltaId, mut text: &str) -> Result<()> {

@@ -178,7 +178,13 @@ impl SessionWriter<'_, '_> {
             let name_length = (original.text.find('\n')).filter(|_| original.role == Role::Tool);
             let (first, rest) =
                 (original.text).split_at(name_length.unwrap_or(original.text.len()));
-            let message = self.append_chunks(original.role, first, copy, Some(&external_id))?;
+            let message = self.append_chunks(
+                original.role,
+                first,
+                copy,
+                Some(&external_id),
+                original.role == Role::User,
+            )?;
             self.extend_message(message, rest)?;
             copy = Some(message);
         }

@@ -2,8 +2,8 @@
 //!
 //! Invariant: a part of a redacted text that git still has is recorded at its path there only by `cdg add`, or
 //! by a proven edit of the placeholders. Any other save may follow git's write, or come from an old buffer.
-//! While such a file differs from the recorded one, messages get placeholders for the whole text, and
-//! for its parts too unless the file has only the whole text.
+//! While such a file differs from the recorded one, messages get placeholders for the whole text and
+//! its parts. A person's prompt keeps the parts if the file has only the whole text.
 //!
 //! The parts are computed from git's files for each such save, so no digest of a part outlasts a redaction.
 
@@ -101,7 +101,7 @@ impl Recorder<'_> {
     }
 
     /// Adds the redacted texts of the files that the last scan has found with other content than the
-    /// recorded one, because an agent may quote those in a message. It also adds their parts if the
+    /// recorded one, because an agent may quote those in a message. Their parts are pending if the
     /// file may yet be quarantined.
     pub(super) fn add_restored_texts(&mut self, digests: &mut QuarantineDigests) -> Result<()> {
         let (base, mut files) = (self.state.base.clone(), BTreeMap::new());
@@ -134,10 +134,11 @@ impl Recorder<'_> {
             // A file that cannot be read may have any part.
             let disk = (self.read_disk_content(path).unwrap_or_default())
                 .filter(|disk| Some(BlobId::compute(&disk.bytes)) == *scanned_blob);
-            if !disk
+            match disk
                 .is_some_and(|disk| has_only_whole_texts(&whole, &parts, recorded.as_ref(), &disk))
             {
-                digests.add_pending_fragments(parts);
+                true => digests.add_restored_fragments(parts),
+                false => digests.add_pending_fragments(parts),
             }
             digests.add_whole_texts(whole);
         }
