@@ -147,8 +147,10 @@ fn comment_while_editing(session: &mut Session, count: u64) -> Result<()> {
     Ok(())
 }
 
+/// The sides insert at opposite ends of the file, because edits of one line would conflict.
 fn merge_forks(session: &mut Session, count: u64) -> Result<()> {
-    session.create_file("a", "text")?;
+    session.create_file("a", "text\n")?;
+    let mut length = "text\n".len() as u64;
     for index in 0..count {
         let (branch, base) = (index.to_string(), session.get_head()?);
         session.writer.set_branch(&branch);
@@ -157,10 +159,12 @@ fn merge_forks(session: &mut Session, count: u64) -> Result<()> {
             .begin_fork(&mut session.writer, &base, None, 0)?
             .finish();
         session.document.add_commit(&commit)?;
-        session.edit_file(None, (index, 1, "fork"))?;
+        let (fork_line, main_line) = (format!("fork {index}\n"), format!("main {index}\n"));
+        session.edit_file(None, (0, 0, &fork_line))?;
         let source = session.get_head()?;
         session.writer.set_branch(MAIN_BRANCH);
-        session.edit_file(None, (index * 5 + 2, 1, "main"))?;
+        session.edit_file(None, (length, 0, &main_line))?;
+        length += (fork_line.len() + main_line.len()) as u64;
         let target = session.get_head()?;
         assert_eq!(
             session
