@@ -44,6 +44,6 @@ Replicas prune deleted threads. Keeping their copies would weaken every deletion
 
 ## What remains
 
-- A leader that has not yet noticed a loss accepts the deletion.
-- An entry that no single replica has whole stays lost, and blocks the download of later ones.
+- A leader that has not yet noticed a loss [accepts the deletion](bugs/unnoticed_object_loss_allows_deletion.md).
+- An entry that no single replica has whole [stays lost](bugs/lost_entry_of_two_replicas_stays_lost.md), and blocks the download of later ones.
 - Of a backup with more than 256 MiB of objects, a run verifies only a part.

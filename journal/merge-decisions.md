@@ -63,6 +63,6 @@ The storm was not timed.
 ## What remains
 
 - [Some histories](bugs/rare_merge_histories_lose_edits.md) with removed or renamed files, or with a line that git has hidden. The tree's conflicts still end by any later change.
-- A merge into an ancestor can list a needless conflict if the source has concurrent stashes: 6 of 20,000 histories, such as 43009230. The fuzzer exempts sources with git's changes from that check.
-- In 20 of 8,000 histories, before and after, a merge of clean sides reports no conflict and the next listing has one. Two of those are new, such as 2068, where one branch accepts
+- A merge into an ancestor can list [a needless conflict](bugs/merge_into_ancestor_lists_conflict.md) if the source has concurrent stashes: 6 of 20,000 histories, such as 43009230. The fuzzer exempts sources with git's changes from that check.
+- In 20 of 8,000 histories, before and after, a merge of clean sides reports no conflict and [the next listing has one](bugs/merge_omits_conflict_of_its_result.md). Two of those are new, such as 2068, where one branch accepts
   a conflict and another has concurrently deleted one of its sides.

@@ -46,7 +46,7 @@ what git has merged. In another thread it was the union of all branches, which h
 | Which branch of an earlier thread was committed? | The prompt's own: a feature branch or a subagent's may be the merged one. | For each file, the one with the smallest diff to the current file. A tie goes to the prompt's branch. |
 | Whose are the lines that a hook sets aside and applies again? | The origin always decides: a call that restores deleted text could then not be reverted. | The first writer's, if git made the previous write and no edit call states them. |
 
-What remains a guess: if the current thread itself repeats a pure deletion that an earlier thread made only on a discarded branch, that branch is the closest.
+What remains a guess: if the current thread itself repeats a pure deletion that an earlier thread made only on a discarded branch, [that branch is the closest](bugs/revert_undoes_repeated_deletion.md).
 A removed file still costs a search of all files if it is another thread's, or if git ran during its prompt.
 
 A revert of one line in each of 3,000 files takes 0.56 s of CPU in a dev build, and took 5 to 16 s in a release build.

@@ -120,3 +120,36 @@ fn the_remaining_rare_histories_keep_every_edit() {
     seeds.retain(|&seed| run_history(&History::generate(seed)).is_err());
     assert!(seeds.is_empty(), "the seeds {seeds:?} violate the ledger");
 }
+
+/// Panics with the shrunk history of `seed` if `get_count` of its statistics is positive.
+fn assert_zero_count(seed: u64, get_count: fn(Statistics) -> usize, description: &str) {
+    let history = History::generate(seed);
+    if get_count(run_history(&history).unwrap()) > 0 {
+        let history = history.shrink(|history| run_history(history).map_or(0, get_count) > 0);
+        let mut simulation = Simulation::default();
+        simulation.run_history(&history).unwrap();
+        panic!("seed {seed} has {description}:\n{}", simulation.log);
+    }
+}
+
+/// An open bug, described in `journal/bugs/merge_into_ancestor_lists_conflict.md`.
+#[test]
+#[should_panic(expected = "a conflict in a merge into an ancestor")]
+fn a_merge_of_a_clean_source_into_its_ancestor_has_no_conflict() {
+    assert_zero_count(
+        43009230,
+        |statistics| statistics.ancestor_conflict_count,
+        "a conflict in a merge into an ancestor",
+    );
+}
+
+/// An open bug, described in `journal/bugs/merge_omits_conflict_of_its_result.md`.
+#[test]
+#[should_panic(expected = "a conflict that its merge did not report")]
+fn a_merge_of_clean_sides_reports_the_conflict_of_its_result() {
+    assert_zero_count(
+        2068,
+        |statistics| statistics.unreported_conflict_count,
+        "a conflict that its merge did not report",
+    );
+}

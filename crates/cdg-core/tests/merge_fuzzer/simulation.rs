@@ -28,6 +28,10 @@ pub struct Statistics {
     pub clean_input_count: usize,
     /// Those of them whose result has a conflict.
     pub conflict_count: usize,
+    /// Those of them that are into an ancestor of the source.
+    pub ancestor_conflict_count: usize,
+    /// Those of them that did not report the conflict.
+    pub unreported_conflict_count: usize,
 }
 
 #[derive(Default)]
@@ -680,8 +684,10 @@ impl Simulation {
 
     fn merge_branch(&mut self, head: &Head, source: &Head, rng: &mut StdRng) -> Outcome {
         let sides = [head, source].map(|side| self.observe_head(side));
+        let mut reported_conflicts = Vec::new();
         let commit = self.build_commit(head, rng, |writes| {
-            _ = writes.merge_branch(&source.branch).unwrap()
+            writes.merge_branch(&source.branch).unwrap();
+            reported_conflicts = writes.list_merge_conflicts(None, Unit::Scalar).unwrap();
         });
         if commit.runs.is_empty() {
             return Ok(());
@@ -692,6 +698,10 @@ impl Simulation {
         self.ledger.add_merge_sides(versions);
         self.check_head(head, &format!("merge {}", source.branch))?;
         let result = self.observe_head(head);
+        if sides.iter().all(|side| side.conflicts.is_empty()) && !result.conflicts.is_empty() {
+            self.statistics.ancestor_conflict_count += usize::from(parents == versions[1]);
+            self.statistics.unreported_conflict_count += usize::from(reported_conflicts.is_empty());
+        }
         // A merge leaves only git's changes out.
         let has_git_change = list_transactions(versions[1] & !versions[0]).any(|index| {
             let mut runs = self.transactions[index].2.runs.iter();
