@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cdg_host::ThreadRevision;
+use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_replication::ShardId;
 use cdg_storage::{Disk, ShardSnapshot, Storage, StorageConfig};
 
@@ -24,6 +26,19 @@ pub struct DisplacedShard {
     pub(crate) snapshot: ShardSnapshot,
     /// The encoded batches that follow `snapshot` in the log.
     pub(crate) payloads: Vec<Bytes>,
+    /// How many of the last `payloads` are not known to be committed.
+    pub(crate) uncommitted_count: usize,
+}
+
+fn has_thread_deletion(shard: ShardId, payload: &Bytes) -> Result<bool, NodeError> {
+    let batch =
+        WriteBatch::decode(payload).map_err(|source| NodeError::InvalidBatch { shard, source })?;
+    Ok(batch.operations.iter().any(|operation| match operation {
+        WriteOperation::Put { key, value } => {
+            ThreadRevision::parse_put(key, value).is_some_and(|(_, revision)| revision.is_deleted)
+        }
+        _ => false,
+    }))
 }
 
 impl DisplacedShard {
@@ -43,8 +58,12 @@ impl DisplacedShard {
             result.is_ok()
         })?;
         result?;
-        for payload in &self.payloads {
-            store.apply_payload(self.id, payload, true)?;
+        let committed_count = self.payloads.len() - self.uncommitted_count;
+        for (index, payload) in self.payloads.iter().enumerate() {
+            // The command of an uncommitted deletion may have failed, and its thread may be in use.
+            if index < committed_count || !has_thread_deletion(self.id, payload)? {
+                store.apply_payload(self.id, payload, true)?;
+            }
         }
         Ok(write_checkpoint(&mut store)?)
     }

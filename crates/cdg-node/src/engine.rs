@@ -467,12 +467,17 @@ impl Engine {
                 self.store.apply_payload(shard, &payload, false)?;
                 self.store.erasure_version += 1;
             }
-            Output::SaveDisplacedShard { shard, payloads } => {
+            Output::SaveDisplacedShard {
+                shard,
+                payloads,
+                uncommitted_count,
+            } => {
                 if let Some(store) = &self.displaced_shards {
                     let displaced = DisplacedShard {
                         id: shard,
                         snapshot: self.store.storage.get_store().create_snapshot(shard),
                         payloads,
+                        uncommitted_count,
                     };
                     (store.save_shard(displaced))
                         .map_err(|source| NodeError::DisplacedShard { shard, source })?;

@@ -55,6 +55,8 @@ pub enum Output {
     SaveDisplacedShard {
         shard: ShardId,
         payloads: Vec<Bytes>,
+        /// How many of the last `payloads` are not known to be committed.
+        uncommitted_count: usize,
     },
     /// Erase all keys of `shard`.
     ClearShard {

@@ -136,8 +136,12 @@ impl Group {
         }
         self.record_changes(context);
         let (shard, log) = (self.id, &self.raft.raft_log);
-        let payloads = log.store.list_payloads(log.applied);
-        context.emit_for_shard(shard, Output::SaveDisplacedShard { shard, payloads });
+        let output = Output::SaveDisplacedShard {
+            shard,
+            payloads: log.store.list_payloads(log.applied),
+            uncommitted_count: (log.store.list_payloads(log.committed.max(log.applied))).len(),
+        };
+        context.emit_for_shard(shard, output);
     }
 
     /// A forced recovery can drop entries that an absent replica has committed, and Raft never
