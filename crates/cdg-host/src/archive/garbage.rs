@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 
 use cdg_wire::{ShardId, ThreadName};
 
-use super::pointer::ObjectName;
+use super::pointer::{ObjectName, ObjectPointer};
 use super::reads::visit_pointers;
 use crate::keys::{GARBAGE_BOUNDS, parse_thread_name};
 use crate::store::{ReadError, ShardReader, WriteBatch};
@@ -35,7 +35,7 @@ pub struct GarbagePlan {
     pub pointer_count: usize,
     /// The plaintext size of the objects with a pointer.
     pub referenced_bytes: u64,
-    /// The objects that have a pointer, and that the bucket did not list, each with its thread.
+    /// The objects that have a pointer, and that the bucket did not list with its size, each with its thread.
     pub missing_objects: Vec<(ObjectName, Option<ThreadName>)>,
 }
 
@@ -69,6 +69,7 @@ impl GarbagePlan {
         shard: ShardId,
         term: u64,
         mut names: BTreeSet<ObjectName>,
+        has_expected_size: impl Fn(&ObjectPointer) -> bool,
         elapsed_ms: u64,
         delay_ms: u64,
     ) -> Result<Self, ReadError> {
@@ -76,7 +77,8 @@ impl GarbagePlan {
         visit_pointers(reader, shard, |key, pointer| {
             plan.pointer_count += 1;
             plan.referenced_bytes += pointer.byte_count as u64;
-            if !names.remove(&pointer.name) && pointer.name.term <= term {
+            let is_intact = names.remove(&pointer.name) && has_expected_size(&pointer);
+            if !is_intact && pointer.name.term <= term {
                 (plan.missing_objects).push((pointer.name, parse_thread_name(key)));
             }
         })?;
@@ -111,7 +113,7 @@ impl GarbagePlan {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::archive::{LogRange, ObjectPointer};
+    use crate::archive::LogRange;
     use crate::keys::build_pointer_key;
     use crate::store::MemoryShards;
 
@@ -120,7 +122,8 @@ mod tests {
 
     fn apply_plan(shards: &mut MemoryShards, names: &[ObjectName], elapsed_ms: u64) -> GarbagePlan {
         let names = names.iter().copied().collect();
-        let plan = GarbagePlan::read(shards, 0, TERM, names, elapsed_ms, DELAY_MS).unwrap();
+        let plan =
+            GarbagePlan::read(shards, 0, TERM, names, |_| true, elapsed_ms, DELAY_MS).unwrap();
         shards.apply(0, &plan.mark_changes);
         plan
     }

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use cdg_host::archive::ObjectName;
 use cdg_host::archive::garbage::GarbagePlan;
+use cdg_host::archive::{ObjectName, ObjectPointer};
 use cdg_node::ShardRequest;
 use cdg_wire::{ShardId, ThreadName};
 
 use super::format::{decrypt_segment, get_segment_range, get_stored_bytes};
 use super::pass_error::PassError;
-use super::pass_state::Pass;
+use super::pass_state::{Pass, get_archive_term};
 use super::service::FailedReads;
 use crate::counters::ArchiveInventory;
 
@@ -53,6 +53,19 @@ impl Pass<'_> {
         result
     }
 
+    /// Returns whether this node leads a shard that it has not compared with the bucket in its current term.
+    pub async fn has_uncompared_shard(&self) -> bool {
+        let compared_terms = self.inventory.lock().compared_terms.clone();
+        let shard_count = self.shard_count;
+        let result = self.inbox.call_node(move |node| {
+            (0..shard_count).any(|shard| {
+                get_archive_term(node, shard)
+                    .is_some_and(|term| compared_terms.get(&shard) != Some(&term))
+            })
+        });
+        result.await == Ok(true)
+    }
+
     async fn compare_shards(&self) -> Result<Inventory, PassError> {
         self.check_settings()?;
         let mut suspects = std::mem::take(&mut *self.archive.failed_reads.lock());
@@ -63,8 +76,8 @@ impl Pass<'_> {
             let Some(term) = self.get_term(shard).await else {
                 continue;
             };
-            let names = self.list_intact_objects(shard, &mut suspects).await?;
-            let result = self.read_plan(shard, term, names).await;
+            let sizes = self.list_intact_objects(shard, &mut suspects).await?;
+            let result = self.read_plan(shard, term, sizes).await;
             if self.get_term(shard).await != Some(term) {
                 continue;
             }
@@ -80,6 +93,7 @@ impl Pass<'_> {
             totals.missing_count += plan.missing_objects.len() as u64;
             missing_objects.extend(plan.missing_objects.iter().map(|(name, _)| (shard, *name)));
             self.report_missing_objects(shard, plan).await?;
+            self.inventory.lock().compared_terms.insert(shard, term);
             shards.push(inventory);
         }
         suspects.retain(|key, _| missing_objects.contains(key));
@@ -91,12 +105,12 @@ impl Pass<'_> {
         })
     }
 
-    /// Omits those of `suspects` that are damaged, and removes the other suspects of `shard`.
+    /// Returns the size of each object. Omits those of `suspects` that are damaged, and removes the other suspects of `shard`.
     async fn list_intact_objects(
         &self,
         shard: ShardId,
         suspects: &mut FailedReads,
-    ) -> Result<BTreeSet<ObjectName>, PassError> {
+    ) -> Result<BTreeMap<ObjectName, u64>, PassError> {
         let mut sizes = self.bucket.list_objects(shard).await?;
         let shard_suspects = Vec::from_iter(suspects.extract_if(.., |key, _| key.0 == shard));
         for (key @ (_, name), (pointer, index)) in shard_suspects {
@@ -114,14 +128,14 @@ impl Pass<'_> {
                 suspects.insert(key, (pointer, index));
             }
         }
-        Ok(sizes.into_keys().collect())
+        Ok(sizes)
     }
 
     async fn read_plan(
         &self,
         shard: ShardId,
         term: u64,
-        names: BTreeSet<ObjectName>,
+        sizes: BTreeMap<ObjectName, u64>,
     ) -> Result<ShardInventory, PassError> {
         let read_time = Instant::now();
         let elapsed_ms = match self.inventory.lock().clock_times.get(&shard) {
@@ -132,7 +146,19 @@ impl Pass<'_> {
         };
         let delay_ms = (self.bucket.settings.deletion_delay_seconds.get()).saturating_mul(1000);
         let plan = self.inbox.read_shard(shard, move |reader| {
-            GarbagePlan::read(reader, shard, term, names, elapsed_ms, delay_ms)
+            let names = sizes.keys().copied().collect();
+            let has_expected_size = |pointer: &ObjectPointer| {
+                sizes.get(&pointer.name) == Some(&(get_stored_bytes(pointer) as u64))
+            };
+            GarbagePlan::read(
+                reader,
+                shard,
+                term,
+                names,
+                has_expected_size,
+                elapsed_ms,
+                delay_ms,
+            )
         });
         Ok(ShardInventory {
             shard,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use cdg_node::Node;
 use cdg_wire::{ShardId, Version};
 use parking_lot::Mutex;
 
@@ -18,6 +19,8 @@ pub(super) struct InventoryState {
     pub expiry_time: Option<Instant>,
     /// The term and the time at which this node last advanced each shard's garbage clock.
     pub clock_times: BTreeMap<ShardId, (u64, Instant)>,
+    /// The term in which this node last compared each shard with the current bucket.
+    pub compared_terms: BTreeMap<ShardId, u64>,
     /// The objects that the bucket lists, but with other content.
     pub damaged_objects: FailedReads,
 }
@@ -39,12 +42,17 @@ pub(super) struct Pass<'a> {
     pub verifier: Verifier<'a>,
 }
 
+/// Returns `None` unless `node` leads `shard`, and the cluster version allows archived chunks.
+pub(super) fn get_archive_term(node: &Node, shard: ShardId) -> Option<u64> {
+    (node.get_leader_term(shard)).filter(|_| node.get_version() >= Version::V4)
+}
+
 impl Pass<'_> {
-    /// Returns `None` unless this node leads `shard`, and the cluster version allows archived chunks.
+    /// See [`get_archive_term`].
     pub async fn get_term(&self, shard: ShardId) -> Option<u64> {
-        let term = self.inbox.call_node(move |node| {
-            (node.get_leader_term(shard)).filter(|_| node.get_version() >= Version::V4)
-        });
+        let term = self
+            .inbox
+            .call_node(move |node| get_archive_term(node, shard));
         term.await.ok()?
     }
 

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 
 use super::format::encrypt_object;
 use super::pass_error::PassError;
-use super::pass_state::Pass;
+use super::pass_state::{InventoryState, Pass};
 use super::peers::Peers;
 use super::service::Archive;
 use super::verification::Verifier;
@@ -41,7 +41,10 @@ pub(crate) async fn run_passes(archive: Arc<Archive>, peers: Peers, shard_count:
     let peers = archive.peers.get_or_init(|| peers.into());
     let inbox = &peers.inbox;
     let (mut end_time, mut is_complete) = (Instant::now(), false);
-    let (inventory, mut previous_bucket) = (Mutex::default(), archive.get_bucket().ok());
+    let (inventory, mut previous_bucket) = (
+        Mutex::<InventoryState>::default(),
+        archive.get_bucket().ok(),
+    );
     let (mut has_new_settings, mut has_recalls) = (false, false);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -51,6 +54,7 @@ pub(crate) async fn run_passes(archive: Arc<Archive>, peers: Peers, shard_count:
         if (previous_bucket.replace(bucket.clone())).is_some_and(|old| !Arc::ptr_eq(&old, &bucket))
         {
             (has_new_settings, is_complete) = (true, false);
+            inventory.lock().compared_terms.clear();
         }
         let pressure = inbox.call_node(|node| node.take_recall_pressure()).await;
         let pressure = (pressure.unwrap_or_default()).filter(|_| !bucket.settings.is_paused());
@@ -67,8 +71,10 @@ pub(crate) async fn run_passes(archive: Arc<Archive>, peers: Peers, shard_count:
         let is_due = end_time.elapsed() >= bucket.settings.get_pass_interval()
             || (!is_complete && end_time.elapsed() >= MAX_RETRY_DELAY)
             || (has_recalls && inventory.lock().is_outdated());
+        let has_failed_reads = !archive.failed_reads.lock().is_empty();
+        let is_outdated = inventory.lock().is_outdated();
         let needs_inventory = has_new_settings
-            || (!archive.failed_reads.lock().is_empty() && inventory.lock().is_outdated());
+            || (is_outdated && (has_failed_reads || pass.has_uncompared_shard().await));
         let result = if is_due {
             let result = pass.run().await;
             (end_time, is_complete, has_recalls) = (Instant::now(), true, false);
