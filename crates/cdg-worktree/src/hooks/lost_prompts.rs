@@ -7,7 +7,6 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 
 use super::event::Conversation;
-use crate::clock::get_time_ms;
 use crate::digest::compute_digest;
 use crate::error::Result;
 use crate::layout::Layout;
@@ -27,13 +26,9 @@ fn compute_key(conversation: &Conversation) -> String {
 pub struct LostPromptMarker(PathBuf);
 
 impl LostPromptMarker {
-    /// Returns `None` if the file cannot be created. That must not stop the prompt's capture.
-    pub fn create(layout: &Layout, conversation: &Conversation) -> Option<Self> {
-        let name = format!(
-            "{NAME_PREFIX}{}-{}",
-            get_time_ms(),
-            compute_key(conversation)
-        );
+    /// `time_ms` is that of the prompt's event. Returns `None` if the file cannot be created. That must not stop the prompt's capture.
+    pub fn create(layout: &Layout, conversation: &Conversation, time_ms: u64) -> Option<Self> {
+        let name = format!("{NAME_PREFIX}{time_ms}-{}", compute_key(conversation));
         let path = layout.get_repository_directory().join(name);
         File::create(&path).ok().map(|_| Self(path))
     }

@@ -116,8 +116,9 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Optio
     };
     let create_marker = |layout: &Layout| {
         let payload = payload.as_ref().ok()?;
-        (payload.is_prompt_without_turn())
-            .then(|| LostPromptMarker::create(layout, &payload.get_conversation(agent)))?
+        (payload.is_prompt_without_turn()).then(|| {
+            LostPromptMarker::create(layout, &payload.get_conversation(agent), id.get_time_ms())
+        })?
     };
     let prepared = run_with_timeout(SETUP_TIMEOUT, || {
         prepare_hook(&context, candidates.into_iter().flatten().collect())
