@@ -209,10 +209,12 @@ fn node_without_peers_is_not_ready_and_does_not_decide_the_status() {
 #[test]
 fn deposed_leader_does_not_answer_searches_from_its_index() {
     let (cluster, proxies) = start_with_proxies(&[(0, 1), (1, 0), (0, 2), (2, 0)], &[Port::Peer]);
-    let mut threads = (0..100).map(|index| format!("{THREAD}-{index}"));
-    let thread = threads
-        .find(|thread| cluster.find_host(thread).unwrap() == 0)
-        .unwrap();
+    // An election on a loaded machine can leave the node without a shard until the next balancing.
+    let thread = wait_until("the first node hosts a thread", DEFAULT_TIMEOUT, || {
+        let mut threads = (0..100).map(|index| format!("{THREAD}-{index}"));
+        threads.find(|thread| cluster.find_host(thread).unwrap() == 0)
+    })
+    .unwrap();
     let [deposed, other] = [0, 1].map(|index| select_node(cluster.get_endpoint(), index));
     let has_secret = || {
         run_command(&mut create_command(

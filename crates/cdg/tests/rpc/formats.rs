@@ -81,6 +81,10 @@ fn check_store_copies(archive: &Path, store_names: [&str; 4], should_restore: bo
         restore_backup(fixture.path());
     }
     let cluster = start_cluster(fixture.path());
+    if should_restore {
+        // A disk of release 0.1 cannot show what followed the backup, so the restore suspends the user's token.
+        run_command(cluster.create_command().args(["token", "enable", "--all"])).unwrap();
+    }
     let endpoint = Endpoint {
         token: read_file("user.token").trim().to_owned(),
         ..cluster.get_endpoint()
