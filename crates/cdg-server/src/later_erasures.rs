@@ -15,7 +15,8 @@ use cdg_storage::{ReadOnlyDisk, Storage};
 
 use crate::backup::Backup;
 use crate::config::Config;
-use crate::tokens::REVOCATION_KEYS;
+use crate::sign_on::SignOnSettings;
+use crate::tokens::{RECORD_KEYS, REVOCATION_KEYS, SIGN_ON_KEYS, TOKEN_SHARD, TokenRecord};
 use crate::{ClusterId, RestoreId, ServerError, TokenHash};
 
 /// Blobs sort before this key. Each of their redactions also has a delta in a thread.
@@ -70,6 +71,43 @@ impl Erasure {
     }
 }
 
+/// The token records and sign-on settings of one copy of the token shard.
+#[derive(Default)]
+struct AccessState(BTreeMap<Vec<u8>, Vec<u8>>);
+
+impl AccessState {
+    fn apply_put(&mut self, key: &[u8], value: &[u8]) {
+        if key.starts_with(RECORD_KEYS.start) || key == SIGN_ON_KEYS.start {
+            self.0.insert(key.to_vec(), value.to_vec());
+        }
+    }
+
+    fn apply_batch(&mut self, batch: &WriteBatch) {
+        for operation in &batch.operations {
+            match operation {
+                WriteOperation::Put { key, value } => self.apply_put(key, value),
+                WriteOperation::Delete { key } => drop(self.0.remove(&key[..])),
+                WriteOperation::DeleteRange { .. } => {}
+            }
+        }
+    }
+
+    fn get_sign_on(&self) -> Option<&Vec<u8>> {
+        self.0.get(SIGN_ON_KEYS.start)
+    }
+
+    fn has_suspension(&self) -> bool {
+        self.0
+            .iter()
+            .any(|(key, value)| match key == SIGN_ON_KEYS.start {
+                true => serde_json::from_slice::<SignOnSettings>(value)
+                    .is_ok_and(|settings| settings.is_suspended),
+                false => serde_json::from_slice::<TokenRecord>(value)
+                    .is_ok_and(|record| record.awaits_enable_all()),
+            })
+    }
+}
+
 /// What the disks have and the backup lacks.
 #[derive(Default)]
 pub struct LaterErasures {
@@ -78,6 +116,10 @@ pub struct LaterErasures {
     pub deleted_threads: BTreeSet<String>,
     pub redacted_threads: BTreeSet<String>,
     pub has_fingerprints: bool,
+    /// Whether the backup has sign-on settings that a disk has replaced or deleted.
+    pub has_sign_on_change: bool,
+    /// Whether a disk has the suspension of an earlier restore, whose erasures it may therefore lack.
+    pub has_suspension: bool,
     /// Whether the disks include a majority of the voters of every shard.
     pub is_complete: bool,
 }
@@ -90,6 +132,7 @@ impl LaterErasures {
         cluster: (ClusterId, RestoreId),
     ) -> Result<Self, ServerError> {
         let (mut erasures, mut shards) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+        let (mut access_states, mut backup_access) = (Vec::new(), AccessState::default());
         for entry in directory
             .read_dir()
             .map_err(ServerError::wrap_file("read", directory))?
@@ -100,7 +143,7 @@ impl LaterErasures {
             // A directory that cannot be read only makes the result incomplete.
             if let Ok(config) = Config::load(&path.join("cdg.toml"))
                 && (config.get_cluster_id(), config.restore_id) == cluster
-                && let Ok(replicas) = read_node(&config, &mut erasures)
+                && let Ok(replicas) = read_node(&config, &mut erasures, &mut access_states)
             {
                 for replica in replicas {
                     shards
@@ -111,10 +154,13 @@ impl LaterErasures {
             }
         }
         for page in backup.read_pages() {
-            if erasures.is_empty() {
+            let (shard, page) = page?;
+            if shard == TOKEN_SHARD {
+                backup_access.apply_batch(&page);
+            } else if erasures.is_empty() {
                 break;
             }
-            for erasure in Erasure::list(&page?.1) {
+            for erasure in Erasure::list(&page) {
                 erasures.remove(&erasure);
             }
         }
@@ -125,6 +171,10 @@ impl LaterErasures {
         };
         let mut later = Self {
             is_complete: (0..backup.get_shard_count()).all(has_shard),
+            has_sign_on_change: backup_access.get_sign_on().is_some_and(|settings| {
+                (access_states.iter()).any(|state| state.get_sign_on() != Some(settings))
+            }),
+            has_suspension: access_states.iter().any(AccessState::has_suspension),
             ..Self::default()
         };
         for erasure in erasures {
@@ -145,6 +195,8 @@ impl LaterErasures {
     pub fn requires_suspension(&self) -> bool {
         !self.is_complete
             || self.has_fingerprints
+            || self.has_sign_on_change
+            || self.has_suspension
             || !self.deleted_threads.is_empty()
             || !self.redacted_threads.is_empty()
     }
@@ -161,10 +213,11 @@ fn has_majority(replicas: &[(NodeId, StoredReplica)]) -> bool {
     })
 }
 
-/// Adds the erasures of the node to `erasures`, and returns its replicas without their payloads.
+/// Adds the erasures of the node to `erasures`, and its copy of the token shard to `access_states`. Returns its replicas without their payloads.
 fn read_node(
     config: &Config,
     erasures: &mut BTreeSet<Erasure>,
+    access_states: &mut Vec<AccessState>,
 ) -> Result<Vec<StoredReplica>, NodeError> {
     let (node_config, disk) = (
         config.create_node_config(),
@@ -174,13 +227,14 @@ fn read_node(
     let mut replicas =
         list_stored_replicas(&node_config.replication, state.checkpoint, state.records)?;
     for replica in &mut replicas {
-        let shard = replica.shard;
+        let (shard, mut access) = (replica.shard, AccessState::default());
         if replica.has_applied_state {
             (storage.get_store().create_snapshot(shard)).scan(
                 FIRST_SCANNED_KEY,
                 None,
                 |key, value| {
                     erasures.extend(Erasure::parse(key, &value));
+                    access.apply_put(key, &value);
                     true
                 },
             )?;
@@ -189,6 +243,10 @@ fn read_node(
             let batch = WriteBatch::decode(&payload)
                 .map_err(|source| NodeError::InvalidBatch { shard, source })?;
             erasures.extend(Erasure::list(&batch));
+            access.apply_batch(&batch);
+        }
+        if shard == TOKEN_SHARD && replica.has_applied_state {
+            access_states.push(access);
         }
     }
     Ok(replicas)

@@ -366,6 +366,10 @@ impl ClusterDirectory {
         (self.record.restored_bytes.get(id.checked_sub(1)? as usize)).copied()
     }
 
+    pub fn get_restore_id(&self) -> RestoreId {
+        self.record.restore_id
+    }
+
     pub fn is_drill(&self) -> bool {
         self.record.is_drill
     }

@@ -181,6 +181,14 @@ fn print_later_erasures(erasures: &LaterErasures) {
     if erasures.has_fingerprints {
         eprintln!("warning: `cdg redact --text` ran after the backup");
     }
+    if erasures.has_sign_on_change {
+        eprintln!("warning: the sign-on settings were changed after the backup");
+    }
+    if erasures.has_suspension {
+        eprintln!(
+            "warning: the cluster in --previous-dir has tokens that an earlier restore has suspended"
+        );
+    }
     if !erasures.is_complete {
         eprintln!(
             "warning: --previous-dir lacks the node directories that could show what was revoked or erased after the backup"

@@ -75,11 +75,19 @@ pub fn run_bootstrap(arguments: BootstrapArguments) -> Result<()> {
 /// Returns the configuration with which the node starts, or `None` if a signal has ended the wait.
 fn wait_for_cluster(
     config_path: &Path,
-    restored_bytes: Option<u64>,
+    cluster_directory: &Path,
     stop_signal: &mut StopSignal,
 ) -> Result<Option<Config>> {
     for attempt_count in 0_u64.. {
-        if let Some(config) = prepare_start(config_path, restored_bytes)? {
+        // A restore may replace the cluster directory and the configuration during the wait.
+        let (directory, config) = (
+            ClusterDirectory::open(cluster_directory)?,
+            Config::load(config_path)?,
+        );
+        let restored_bytes = directory.get_restored_bytes(config.node_id);
+        if directory.get_restore_id() == config.restore_id
+            && let Some(config) = prepare_start(config_path, restored_bytes)?
+        {
             return Ok(Some(config));
         }
         let is_log_due = attempt_count.is_multiple_of(WAIT_LOG_ATTEMPT_COUNT);
@@ -122,14 +130,12 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
         install_logger(&config.log)?;
         let config = match arguments.cluster_dir.zip(arguments.node_dir) {
             Some((path, node_directory)) => {
-                let directory = ClusterDirectory::open(&path)?;
-                let restored_bytes = directory.get_restored_bytes(config.node_id);
-                let tls_mode = directory.get_tls_mode();
-                drop(directory);
+                let tls_mode = ClusterDirectory::open(&path)?.get_tls_mode();
+                let mirrored_path = path.clone();
                 std::thread::Builder::new()
-                    .spawn(move || mirror_reloaded_files(&path, &node_directory, tls_mode))
+                    .spawn(move || mirror_reloaded_files(&mirrored_path, &node_directory, tls_mode))
                     .context("failed to start a thread")?;
-                wait_for_cluster(&config_path, restored_bytes, &mut stop_signal)?
+                wait_for_cluster(&config_path, &path, &mut stop_signal)?
             }
             None => Some(config),
         };
