@@ -22,6 +22,21 @@ A hook cannot wait for removals to pause, as the watcher does, but it can see wh
 Agents and editors may keep their own directory open, and would weaken the link of every removal, so a process that works inside the root counts only if it is
 `rm` or `find`. The watcher still waits for the others too. A remover that keeps no directory open, beside a hook, is not noticed.
 
+## The cause of a deferred change
+
+The first version treated a deferred change like a file that is being written. Its call had closed when it was recorded, so it lost its prompt,
+and commands other than `sync` and `merge` omitted it silently.
+
+| Option | Result |
+| --- | --- |
+| Defer less often | `find -exec` can run anything, and `git add` takes the same lock as `git switch`. Only cdg's own processes are safe to exclude. |
+| Save a cause when the change is first seen | Loses the proofs of edit calls, which need the recorded text. |
+| **Keep the call open for those paths only** | Both hooks list the deferred changes with their modification times. The call claims the difference. If a file changes again, a shell call is only a candidate. |
+
+A change that is still deferred when the directory starts another thread loses its call.
+
+Commands that need the disk wait up to 6 s, and then name what they omit. They do not wait for open files, because the output of `cdg run` may be one.
+
 ## Open calls
 
 The 15 minutes protected a person's edits from a killed agent's call. Links to a call have since become unknown until it completes, which does that without a timeout.

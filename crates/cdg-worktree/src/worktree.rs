@@ -40,6 +40,8 @@ pub struct Worktree {
     pub(crate) is_checkout_requested: bool,
     /// The files that the last recording left out because they were being written.
     unsettled_paths: BTreeSet<String>,
+    /// The changes in `unsettled_paths` that wait for git, or for a program that may be removing files.
+    deferred_paths: BTreeSet<String>,
     /// Whether the command runs in another directory, so that this one may be half removed.
     is_other_directory: bool,
 }
@@ -110,6 +112,7 @@ impl Worktree {
             author,
             is_checkout_requested: false,
             unsettled_paths: BTreeSet::new(),
+            deferred_paths: BTreeSet::new(),
             is_other_directory: false,
         })
     }
@@ -345,27 +348,42 @@ impl Worktree {
     /// As [`Self::record_changes`], but waits up to `timeout` for the files that are being written.
     /// Returns those that it has not recorded.
     pub fn record_after_writes(&mut self, timeout: Duration) -> Result<&BTreeSet<String>> {
-        self.record_until_settled(timeout, Timeouts::NONE)
+        self.record_until_settled(timeout, Timeouts::NONE, |this| &this.unsettled_paths)
     }
 
     /// As [`Self::record_after_writes`], but a change that another follower would make held stays in the
     /// spool while none is known. Download the thread, and then record again.
     pub fn record_before_download(&mut self, timeout: Duration) -> Result<&BTreeSet<String>> {
-        self.record_until_settled(timeout, Timeouts::BEFORE_DOWNLOAD)
+        self.record_until_settled(timeout, Timeouts::BEFORE_DOWNLOAD, |this| {
+            &this.unsettled_paths
+        })
+    }
+
+    /// As [`Self::record_changes`], but waits for the changes in [`Self::get_deferred_paths`], up to a timeout.
+    pub fn record_deferred_changes(&mut self) -> Result<()> {
+        (self.record_until_settled(REMOVAL_TIMEOUT, Timeouts::NONE, Self::get_deferred_paths))
+            .map(drop)
+    }
+
+    /// Returns the changes that the last recording left out because git, or a program that may be
+    /// removing files, was running.
+    pub fn get_deferred_paths(&self) -> &BTreeSet<String> {
+        &self.deferred_paths
     }
 
     fn record_until_settled(
         &mut self,
         timeout: Duration,
         timeouts: Timeouts,
+        get_pending_paths: fn(&Self) -> &BTreeSet<String>,
     ) -> Result<&BTreeSet<String>> {
         self.record_with_timeouts(timeouts)?;
         let deadline = Instant::now() + timeout;
-        while !self.unsettled_paths.is_empty() && Instant::now() < deadline {
+        while !get_pending_paths(self).is_empty() && Instant::now() < deadline {
             std::thread::sleep(RESCAN_INTERVAL);
             self.record_with_timeouts(timeouts)?;
         }
-        Ok(&self.unsettled_paths)
+        Ok(get_pending_paths(self))
     }
 
     /// As [`Self::record_changes`], but leaves a change in the spool while a tool call that may have made
@@ -395,6 +413,7 @@ impl Worktree {
                 let (time_ms, start_time) = (get_time_ms(), Instant::now());
                 let is_kept = self.capture.observe_disk(&Scope::All, |scan| {
                     self.unsettled_paths.clone_from(&scan.unsettled_paths);
+                    self.deferred_paths.clone_from(&scan.deferred_paths);
                     !(self.is_other_directory
                         && removals.has_unfinished_removal(&root, scan, time_ms))
                 })?;

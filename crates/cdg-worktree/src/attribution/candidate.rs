@@ -1,5 +1,7 @@
 //! A tool call that may have made a change.
 
+use std::collections::BTreeSet;
+
 use cdg_delta::Certainty;
 use cdg_graph::DeltaId;
 
@@ -44,10 +46,20 @@ pub struct Candidate {
     pub paths: Vec<String>,
     /// For a call of another working directory, the files and directories that it names in this one.
     pub proxy_paths: Option<Vec<String>>,
+    /// The paths whose changes were deferred, and precede the call.
+    pub earlier_paths: BTreeSet<String>,
+    /// For a call that had ended before the previous scan, the paths whose changes were deferred then.
+    pub deferred_paths: Option<BTreeSet<String>>,
     pub input: CallInput,
 }
 
 impl Candidate {
+    /// Returns whether the file at `path` may have changed while the call was running.
+    pub fn overlaps_change(&self, path: &str) -> bool {
+        !self.earlier_paths.contains(path)
+            && (self.deferred_paths.as_ref()).is_none_or(|paths| paths.contains(path))
+    }
+
     /// Returns whether the call may write the file at `path` without naming it.
     pub fn may_write(&self, path: &str) -> bool {
         let contains_path = |named: &String| is_within_path(path, named);

@@ -149,7 +149,10 @@ impl Attribution {
                     };
                     let is_opaque = edits.is_empty() && candidate.execution != Execution::Finished;
                     let may_write = update.list_paths().any(|path| candidate.may_write(path));
-                    (is_named || may_write).then(|| Evidence {
+                    let overlaps = update
+                        .list_paths()
+                        .any(|path| candidate.overlaps_change(path));
+                    (overlaps && (is_named || may_write)).then(|| Evidence {
                         candidate,
                         names_path: is_named || is_mentioned(),
                         words: is_opaque.then(|| &**words),

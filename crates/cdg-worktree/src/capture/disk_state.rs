@@ -49,6 +49,8 @@ pub struct DiskState {
     pub changes: Vec<FileChange>,
     /// The files that are being written, and that a later scan must read again.
     pub unsettled_paths: BTreeSet<String>,
+    /// The changes in `unsettled_paths` that wait for git, or for a program that may be removing files.
+    pub deferred_paths: BTreeSet<String>,
     /// The sorted removals in `unsettled_paths` whose program may be removing the whole directory.
     pub deferred_removals: Vec<String>,
     /// Files and directories whose text stays out of the thread, and that may have changed.

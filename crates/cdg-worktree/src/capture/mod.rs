@@ -52,7 +52,7 @@ use crate::disk::scan::Scope;
 use crate::disk::split_path;
 use crate::error::{IoContext, Result};
 use crate::git::Repository;
-use crate::hooks::event::{EventKind, HookEvent, ToolEffect};
+use crate::hooks::event::{DeferredChanges, EventKind, HookEvent, ToolEffect};
 use crate::hooks::failures::{clear_failures, list_failures};
 use crate::layout::{Layout, LeaseKind};
 use database::Database;
@@ -155,16 +155,16 @@ impl Capture {
             event
                 .unsettled_paths
                 .extend(state.unsettled_paths.iter().cloned());
+            event.deferred_changes = self.read_deferred_changes(&state);
             return self.save_disk_state(state, Some(|| database.append_event(id, event, text)));
         };
         let (state, call_key) = (
             self.scan_disk(&scope, Some(&call.list_written_paths()))?,
             event.format_call_key(call),
         );
-        event.is_unscanned = state
-            .unsettled_paths
-            .iter()
+        event.is_unscanned = (state.unsettled_paths.difference(&state.deferred_paths))
             .any(|path| call.paths.contains(path) || mentions_name(text, split_path(path).1));
+        event.deferred_changes = self.read_deferred_changes(&state);
         let append_event = || {
             if let EventKind::ToolEnd(call) = &mut event.kind
                 && call.effect == ToolEffect::WritesAnyPath
@@ -254,12 +254,21 @@ impl Capture {
 
     fn read_modification_times(&self, state: &DiskState) -> BTreeMap<String, u64> {
         BTreeMap::from_iter(state.changes.iter().filter_map(|change| {
-            let metadata = self.layout.get_root().join(&change.path).symlink_metadata();
             Some((
                 change.path.clone(),
-                convert_to_ms(metadata.ok()?.modified().ok()?),
+                self.read_modification_time(&change.path)?,
             ))
         }))
+    }
+
+    fn read_deferred_changes(&self, state: &DiskState) -> DeferredChanges {
+        let paths = state.deferred_paths.iter();
+        (paths.map(|path| (path.clone(), self.read_modification_time(path)))).collect()
+    }
+
+    fn read_modification_time(&self, path: &str) -> Option<u64> {
+        let metadata = self.layout.get_root().join(path).symlink_metadata();
+        Some(convert_to_ms(metadata.ok()?.modified().ok()?))
     }
 
     /// If `HEAD` has moved since the last scan, returns when the first of the changed files was written.

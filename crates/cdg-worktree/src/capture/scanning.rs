@@ -354,13 +354,14 @@ impl Capture {
         git: &GitSnapshot,
         mut unsettled_paths: BTreeSet<String>,
     ) -> Result<DiskState> {
-        let mut unfinished = self.list_unfinished_changes(&scan, rules, git);
-        unsettled_paths.append(&mut unfinished.paths);
+        let unfinished = self.list_unfinished_changes(&scan, rules, git);
+        unsettled_paths.extend(unfinished.paths.iter().cloned());
         // Every scan finds the files outside a sparse checkout absent.
         (scan.inspected_paths).retain(|path| !rules.hidden_paths.contains(path));
         let mut index = IndexEditor::with_records(&self.database, scan.records);
         let mut state = DiskState {
             unsettled_paths,
+            deferred_paths: unfinished.paths,
             deferred_removals: unfinished.deferred_removals,
             inspected_paths: scan.inspected_paths,
             skipped: scan.skipped,

@@ -1,5 +1,6 @@
 //! The agent-independent form of a hook, as the spool stores it.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use cdg_delta::Role;
@@ -40,6 +41,10 @@ impl Conversation {
     }
 }
 
+/// The changes that a scan has left out because of another program, with the modification time of each
+/// file in milliseconds, or `None` for a removal.
+pub type DeferredChanges = BTreeMap<String, Option<u64>>;
+
 /// The text of the prompt, tool call or reply is stored beside the event.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HookEvent {
@@ -68,6 +73,8 @@ pub struct HookEvent {
     /// The files that were being written, so that the scan left them out.
     #[serde(default)]
     pub unsettled_paths: Vec<String>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub deferred_changes: DeferredChanges,
     /// The IDs of the session's background tasks that are still running, if the agent lists them.
     pub running_tasks: Option<Vec<String>>,
     /// The root of the agent's current working directory, if the event is spooled in another one.
@@ -269,6 +276,7 @@ impl HookEvent {
             is_unscanned: false,
             scan_start_ms: None,
             unsettled_paths: Vec::new(),
+            deferred_changes: DeferredChanges::new(),
             running_tasks: None,
             agent_root: None,
             keeps_tasks: false,

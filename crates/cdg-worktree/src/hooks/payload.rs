@@ -263,6 +263,7 @@ impl Payload {
             }),
             scan_start_ms: None,
             unsettled_paths: Vec::new(),
+            deferred_changes: Default::default(),
             running_tasks: self.background_tasks.as_array().map(|tasks| {
                 let ids = tasks.iter().filter_map(|task| task["id"].as_str());
                 ids.map(str::to_owned).collect()

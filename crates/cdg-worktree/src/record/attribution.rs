@@ -1,18 +1,18 @@
 //! Lists the tool calls that may have made the changes of one spool entry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_delta::UNKNOWN_AUTHOR;
 
 use super::Recorder;
 pub(super) use crate::attribution::Attribution;
 use crate::attribution::{Candidate, Completion, Execution, count_edit_texts};
-use crate::capture::spool::{CallInput, SpoolEntry};
+use crate::capture::spool::{CallInput, Observation, SpoolEntry};
 use crate::cause::Cause;
 use crate::command_locks::CommandLock;
 use crate::digest::compute_digest;
 use crate::error::Result;
-use crate::hooks::event::{EventKind, ToolEffect};
+use crate::hooks::event::{DeferredChanges, EventKind, ToolEffect};
 use crate::sessions::{CallPhase, InputStatus, OpenCall};
 
 /// Changes with no known cause share one `system` message for each interval of this length.
@@ -47,6 +47,26 @@ fn is_replaced_proxy(open: &OpenCall, later: &[SpoolEntry]) -> bool {
         && next.is_some_and(|event| {
             matches!(&event.kind, EventKind::ToolEnd(call) if open.call.outer_call.as_ref() == Some(&call.id))
         })
+}
+
+/// Splits the paths of `changes` that are in the sorted `changed_paths` of `entry` into those whose file is
+/// still the same, and those that have changed again.
+fn partition_deferred_paths(
+    changes: &DeferredChanges,
+    entry: &SpoolEntry,
+    changed_paths: &[String],
+) -> (BTreeSet<String>, BTreeSet<String>) {
+    let Observation::Changes {
+        modification_times_ms,
+        ..
+    } = &entry.observation
+    else {
+        return Default::default();
+    };
+    (changes.keys())
+        .filter(|path| changed_paths.binary_search(path).is_ok())
+        .cloned()
+        .partition(|path| changes[path] == modification_times_ms.get(path).copied())
 }
 
 impl Recorder<'_> {
@@ -186,6 +206,17 @@ impl Recorder<'_> {
             if is_replaced_proxy(open, later) {
                 continue;
             }
+            let partition_paths =
+                |changes| partition_deferred_paths(changes, entry, &changed_paths);
+            let earlier_paths = partition_paths(&open.earlier_changes).0;
+            let (deferred_paths, has_later_change) =
+                match open.deferred_changes.as_ref().map(partition_paths) {
+                    Some((same, rewritten)) => (Some(&same | &rewritten), !rewritten.is_empty()),
+                    None => (None, matches!(open.phase, CallPhase::Unscanned { .. })),
+                };
+            if deferred_paths.as_ref().is_some_and(BTreeSet::is_empty) {
+                continue;
+            }
             let (mut execution, paths) = follow_call(open, later);
             let completion = self.get_completion(open, entry.time_ms, later)?;
             if completion == Completion::Abandoned {
@@ -199,16 +230,11 @@ impl Recorder<'_> {
             }
             let is_shell = open.call.effect == ToolEffect::WritesAnyPath;
             let has_earlier_change = open.is_start_unscanned
-                || open
-                    .unsettled_paths
-                    .iter()
-                    .any(|path| changed_paths.binary_search(path).is_ok());
+                || open.unsettled_paths.iter().any(|path| {
+                    changed_paths.binary_search(path).is_ok() && !earlier_paths.contains(path)
+                });
             let input = self.capture.get_database().read_call_input(open.nonce)?;
-            if is_shell
-                && (has_earlier_change
-                    || open.call.is_read_only
-                    || matches!(open.phase, CallPhase::Unscanned { .. }))
-            {
+            if is_shell && (has_earlier_change || open.call.is_read_only || has_later_change) {
                 execution = Execution::Doubtful;
             }
 
@@ -226,6 +252,8 @@ impl Recorder<'_> {
                 has_later_write: self.has_later_write(open, &input, entry, later)?,
                 paths: paths.to_vec(),
                 proxy_paths: open.call.proxy_paths.clone(),
+                earlier_paths,
+                deferred_paths,
                 input,
             });
         }

@@ -286,6 +286,14 @@ impl<'a> Recorder<'a> {
                 self.state
                     .emptied_paths
                     .retain(|path| !refilled_paths.contains(path));
+                let open_calls = &self.state.sessions.open_calls;
+                if open_calls
+                    .iter()
+                    .any(|open| open.deferred_changes.is_some())
+                {
+                    let paths = (self.capture.get_database()).list_changed_paths(entry.sequence)?;
+                    self.state.sessions.remove_deferred_changes(&paths);
+                }
                 self.update_state(|state| state.recorded_nonce = Some(entry.nonce))?;
             }
         }

@@ -214,6 +214,11 @@ impl SessionWriter<'_, '_> {
             start_time_ms: entry.time_ms,
             is_start_unscanned: event.is_unscanned,
             unsettled_paths: event.unsettled_paths.clone(),
+            earlier_changes: match event.kind {
+                EventKind::ToolEnd(_) => Default::default(),
+                _ => event.deferred_changes.clone(),
+            },
+            deferred_changes: None,
             nonce: event.get_scope().map(|_| entry.nonce),
             phase: CallPhase::Running,
             is_superseded: false,
@@ -277,7 +282,11 @@ impl SessionWriter<'_, '_> {
             if call.effect == ToolEffect::WritesNamedPaths {
                 writer.write_inspected_input(open, call, entry.time_ms)?;
             }
-            let may_write = event.is_unscanned || call.effect == ToolEffect::WritesAnyPath;
+            let has_deferred_changes = !event.is_unscanned
+                && call.background_task.is_none()
+                && open.claim_deferred_changes(event);
+            let is_unscanned = event.is_unscanned || has_deferred_changes;
+            let may_write = is_unscanned || call.effect == ToolEffect::WritesAnyPath;
             // A redaction may have changed the input of the opening hook.
             if open.input == InputStatus::Final || open.read_input(writer.capture)?.is_empty() {
                 open.nonce = may_write.then_some(entry.nonce);
@@ -285,7 +294,7 @@ impl SessionWriter<'_, '_> {
             open.phase = match call.effect {
                 ToolEffect::ReadsOnly | ToolEffect::SpawnsSubagent => return Ok(false),
                 _ if call.background_task.is_some() => CallPhase::Background,
-                _ if event.is_unscanned => CallPhase::Unscanned {
+                _ if is_unscanned => CallPhase::Unscanned {
                     has_completed: true,
                     scan_time_ms: None,
                     end_time_ms: entry.time_ms,
@@ -298,7 +307,7 @@ impl SessionWriter<'_, '_> {
                     return Ok(false);
                 }
             };
-            if open.call.unrecorded_path.is_some() {
+            if open.call.unrecorded_path.is_some() || has_deferred_changes {
                 writer.write_inspected_input(open, call, entry.time_ms)?;
             }
             Ok(true)
@@ -309,6 +318,12 @@ impl SessionWriter<'_, '_> {
     pub fn close_calls(&mut self, event: &HookEvent, time_ms: u64) -> Result<()> {
         let transcript = open_transcript(self.capture.get_database(), event)?;
         self.update_calls(|_, open| {
+            if let Some(changes) = &mut open.deferred_changes {
+                if event.is_fully_scanned() {
+                    changes.retain(|path, _| event.deferred_changes.contains_key(path));
+                }
+                return Ok(!changes.is_empty());
+            }
             let ends_turn = event.ends_turn(&open.conversation, open.turn.as_deref());
             let is_over = match open.phase {
                 CallPhase::Unscanned { end_time_ms, .. } => {
@@ -352,7 +367,7 @@ impl SessionWriter<'_, '_> {
                 scan_time_ms: None,
                 end_time_ms: time_ms,
             };
-            Ok(event.is_unscanned)
+            Ok(event.is_unscanned || open.claim_deferred_changes(event))
         })
     }
 

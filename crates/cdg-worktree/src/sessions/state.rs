@@ -8,7 +8,9 @@ use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
 
 use crate::agents::UNKNOWN_AGENT_NAME;
-use crate::hooks::event::{Conversation, HookEvent, ScheduledPrompt, ToolCall, ToolEffect};
+use crate::hooks::event::{
+    Conversation, DeferredChanges, HookEvent, ScheduledPrompt, ToolCall, ToolEffect,
+};
 
 /// Each list, except that of open calls, drops its oldest item beyond this length.
 const MAX_RECENT_COUNT: usize = 512;
@@ -87,6 +89,12 @@ pub struct OpenCall {
     /// The same for single files.
     #[serde(default)]
     pub unsettled_paths: Vec<String>,
+    /// The changes that were already deferred at the opening hook.
+    #[serde(default, skip_serializing_if = "DeferredChanges::is_empty")]
+    pub earlier_changes: DeferredChanges,
+    /// Set if the call is over, and stays open only for these changes, which no scan has recorded yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deferred_changes: Option<DeferredChanges>,
     /// A later call of its conversation has ended, so this one was probably denied.
     #[serde(default)]
     pub is_superseded: bool,
@@ -177,7 +185,22 @@ impl OpenCall {
         }
     }
 
+    /// Sets `deferred_changes` to those that appeared between the opening hook and `event`, which ends
+    /// the call. Returns whether there are any.
+    pub fn claim_deferred_changes(&mut self, event: &HookEvent) -> bool {
+        let mut changes = event.deferred_changes.clone();
+        changes.retain(|path, time_ms| {
+            self.earlier_changes.get(path) != Some(&*time_ms)
+                && (self.call.effect == ToolEffect::WritesAnyPath || self.call.paths.contains(path))
+        });
+        self.deferred_changes = (!changes.is_empty()).then_some(changes);
+        self.deferred_changes.is_some()
+    }
+
     pub fn is_expired(&self, time_ms: u64) -> bool {
+        if let Some(changes) = &self.deferred_changes {
+            return changes.is_empty();
+        }
         let deadline_ms = match self.phase {
             CallPhase::Unscanned { scan_time_ms, .. } => {
                 scan_time_ms.map_or(u64::MAX, |time_ms| time_ms + SCAN_DELAY_MS)
@@ -190,6 +213,14 @@ impl OpenCall {
 }
 
 impl Sessions {
+    /// Call this when the changes of the sorted `paths` are recorded.
+    pub fn remove_deferred_changes(&mut self, paths: &[String]) {
+        let calls = self.open_calls.iter_mut();
+        for changes in calls.filter_map(|open| open.deferred_changes.as_mut()) {
+            changes.retain(|path, _| paths.binary_search(path).is_err());
+        }
+    }
+
     /// One event of another program decides for the rest of its session, whose events may look like the agent's.
     pub fn note_foreign_session(&mut self, event: &HookEvent) {
         let session = &event.conversation.session;

@@ -43,10 +43,11 @@ fn may_be_removing(reader: &DirectoryReader) -> bool {
 }
 
 /// Returns whether a process may be removing `root`, or has done so. Agents and editors keep the
-/// directory in which they work open, so they do not count.
+/// directory in which they work open, and cdg keeps its store open, so they do not count.
 pub fn has_running_remover(root: &Path) -> bool {
     let is_remover = |reader: &DirectoryReader| {
-        is_removal_program(reader) || (!reader.is_inside && may_be_removing(reader))
+        is_removal_program(reader)
+            || (!reader.is_inside && reader.program != "cdg" && may_be_removing(reader))
     };
     // In this order, a remover is either still running or has finished.
     list_directory_readers(root).iter().any(is_remover) || !root.exists()

@@ -39,6 +39,7 @@ use std::process::ExitCode;
 use cdg_worktree::{Layout, Worktree};
 
 use self::command_worktree::CommandWorktree;
+use self::unrecorded::warn_of_deferred_changes;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -164,7 +165,8 @@ fn discover_layout() -> cdg_worktree::Result<Layout> {
 /// Opens the current working directory and records its pending hooks and disk changes.
 fn open_recorded_worktree() -> cdg_worktree::Result<CommandWorktree> {
     let mut worktree = Worktree::open(discover_layout()?)?;
-    worktree.record_changes()?;
+    worktree.record_deferred_changes()?;
+    warn_of_deferred_changes(&worktree);
     Ok(worktree.into())
 }
 
@@ -180,7 +182,11 @@ fn open_worktree_for_reading(
             writeln!(std::io::stderr(), "{warning}").ok();
             Ok(worktree.into())
         }
-        result => result.map(|_| worktree.into()),
+        result => {
+            result?;
+            warn_of_deferred_changes(&worktree);
+            Ok(worktree.into())
+        }
     }
 }
 

@@ -49,6 +49,10 @@ pub fn run_revert(arguments: RevertArguments) -> Result<ExitCode> {
         )
     })?;
     let mut worktree = super::open_recorded_worktree()?;
+    anyhow::ensure!(
+        worktree.get_deferred_paths().is_empty(),
+        "nothing is reverted, because the prompt may have made a change that is not recorded yet"
+    );
     let (filter, version) = (
         PathFilter::new(&worktree, &arguments.paths)?,
         worktree.get_worktree_version()?,

@@ -111,7 +111,7 @@ pub fn run_linked_command(arguments: RunArguments) -> Result<ExitCode> {
     Ok(ExitCode::from(code as u8))
 }
 
-/// Lists each path that is not recorded, quarantined or held, with a description.
+/// Lists each path that is not recorded, quarantined, deferred or held, with a description.
 fn list_omissions(worktree: &mut Worktree) -> Result<BTreeMap<String, String>> {
     let files = worktree.list_unrecorded_files()?.into_iter();
     let mut omissions =
@@ -119,6 +119,13 @@ fn list_omissions(worktree: &mut Worktree) -> Result<BTreeMap<String, String>> {
     let quarantined_paths = worktree.list_quarantined_paths()?.into_iter();
     omissions
         .extend(quarantined_paths.map(|path| (path.clone(), format!("{path} is quarantined"))));
+    let deferred_paths = worktree.get_deferred_paths().iter();
+    omissions.extend(deferred_paths.map(|path| {
+        (
+            path.clone(),
+            format!("a change of {path} waits for a running program"),
+        )
+    }));
     let held_paths = worktree
         .list_holds()?
         .into_iter()
