@@ -5,7 +5,7 @@ compared by reading, not measured.
 
 | State | Rejected | Chosen |
 | --- | --- | --- |
-| Conflicts | Writing markers: it changes files unasked, during a hook, and only text has them. Copying the conflict: the next thread has neither side. | A conversation stays in the thread, where `cdg resolve` works. `cdg init` leaves, with a warning. |
+| Conflicts | Writing markers: it changes files unasked, during a hook, and only text has them. Copying the conflict: the next thread has neither side. | A conversation stays in the thread, where `cdg resolve` works. `cdg init` leaves, with a warning. So does a conversation once git has the file: the first version stayed for all later work. |
 | Received changes | Keeping each thread that a later one lists: the lists are transitive, so none would be pruned. Copying its text: no redaction would reach that. | Pruning waits while a listed file differs from `HEAD`. After that, git has the text. |
 | A handover | Passing the messages on: edits would still leave the branch that the teammate merges. Staying forever: later tasks would go to the teammate's thread. | The checkout stays until `HEAD` moves. |
 | Failed hooks | Copying the log: a hook may still write to the old one. | The log belongs to the directory. |

@@ -4,6 +4,7 @@
 //! directories/ID/conversations/AGENT-HASH   its thread and phase; modified by each of its hooks
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -20,6 +21,7 @@ use crate::hooks::failures::log_error;
 use crate::json::{read_json_file, write_json_file};
 use crate::layout::{Layout, LeaseKind, acquire_setup_lease, get_repository_directory};
 use crate::locks::{LOCK_TIMEOUT, Lease, SETUP_TIMEOUT, run_with_timeout};
+use crate::record::read_content;
 use crate::setup::init_worktree;
 use crate::state_files::{generate_id, list_names};
 use crate::worktree::Worktree;
@@ -352,7 +354,7 @@ fn needs_new_thread(layout: &Layout) -> Result<bool> {
         && !has_unfinished_work(layout, &repository).unwrap_or(false))
 }
 
-/// Returns whether the checkout has a conflict that only its thread can resolve, or continues a teammate's work.
+/// Returns whether the checkout has an uncommitted conflict that only its thread can resolve, or continues a teammate's work.
 fn has_unfinished_work(layout: &Layout, repository: &Repository) -> Result<bool> {
     if has_uncommitted_handover(layout, repository)? {
         return Ok(true);
@@ -363,5 +365,23 @@ fn has_unfinished_work(layout: &Layout, repository: &Repository) -> Result<bool>
     }
     // An unrecorded edit may have resolved them.
     worktree.record_changes()?;
-    Ok(!worktree.list_unmarked_conflicts()?.is_empty())
+    let paths = BTreeSet::from_iter(worktree.list_unmarked_conflicts()?);
+    let Some(commit) = repository.resolve_commit("HEAD")? else {
+        return Ok(!paths.is_empty());
+    };
+    let (mut committed, state) = (
+        repository.read_paths(&commit, &paths)?,
+        worktree.load_state()?,
+    );
+    for path in &paths {
+        let recorded = read_content(
+            worktree.get_document(),
+            &state.get_shown_version(path),
+            path,
+        )?;
+        if recorded != committed.remove(path).flatten() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
