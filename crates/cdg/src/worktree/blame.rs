@@ -104,6 +104,8 @@ fn print_character_blame(printer: &mut Printer, blame: &CharacterBlame) -> io::R
         printer.print_line(
             "The messages are in that thread, which is not on this disk (use `cdg clone`).",
         )?;
+    } else if origin.messages.is_empty() {
+        printer.print_line("Changed on disk, possibly by a tool call that has not completed.")?;
     }
     for message in &origin.messages {
         printer.print_line("")?;
