@@ -349,3 +349,20 @@ Seed 28203 failed in 6 of 12 runs before its fix, and in 0 of 8 after it. The fo
 | 31125 | Not linked | [A move after an autostash](bugs/move_after_autostash_loses_prompt.md), which is open |
 | 32092 | Resurrected | Probably an error of the ledger, like 14046, but **not confirmed**. Concurrent edits revive a removed file, and an edit of that file directly after the start of a watcher resolves the conflict before the ledger has read it. |
 | 32138 | Doubled | [Competing renames in a copy](bugs/competing_renames_double_file_in_copy.md), which is open |
+
+## Seeds from 730000
+
+These ran on four cores of a machine with a load of about 80. **The target of 10,000 clean seeds is not met.** No failure is a regression since release 0.4.0.
+
+| Seeds from | Build | Finished | Failed |
+| --- | --- | --- | --- |
+| 730000 | 84d534a9 | 191 | 1 |
+| 740000 | f474dcea, optimized | 334 | 0 |
+| 750000 | The same | 150 | 1 |
+
+Both seeds **still fail**, on release 0.4.0 too. No allowance was added, and no second model has reviewed these verdicts.
+
+| Shrunk history | Failure | Cause |
+| --- | --- | --- |
+| `730102:3@52,6@66,11@84,23@139,27@168,31@189` | Resurrected | An error of the ledger, like 14046; the power loss plays no part. A teammate's edit revives a removed file during a sync that the test kills, and an agent's edit resolves the conflict before the next sync. A wrapper that listed the conflicts before each hook showed `edit_remove` until that edit. The ledger should also read the conflicts after a killed sync. |
+| `750148:9@68,12@80,13@82,15@89` | Resurrected | An error of the ledger, judged from the shrunk history: seed 12053 with the roles exchanged. A checkout with an unrecorded line is copied, and then stashes it. The copy still has the line, edits that file and shares the line, so the original receives it once. `pending_lines` covers only a copy's discard. |

@@ -3,7 +3,7 @@
 - Kind: wrong answers
 - Scripts: none
 - Finder: a model that read the journal for faults that the known issues omit
-- Symptom: [The last run](../workflow-ledger.md) failed 4 of 569 seeds, and CI runs 8. The ledger stops checking for resurrected lines after a copy, and makes no edit within a line.
-- Reproduction: Of 191 new seeds, 730102 reports a resurrected line, in 3 of 3 runs with release 0.4.0 and with later code. The line is in the text that a simulated power loss leaves. It is not shrunk, and may be an error of the ledger.
+- Symptom: [The last runs](../workflow-ledger.md#seeds-from-730000) failed 2 of 675 seeds, and CI runs 8. The ledger stops checking for resurrected lines after a copy, and makes no edit within a line.
+- Reproduction: Both are shrunk, and judged to be errors of the ledger. The earlier seed 32092 is probably one too, but that is not confirmed.
 - Fix: None yet.
 - Test: none
