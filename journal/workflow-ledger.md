@@ -352,11 +352,11 @@ Seed 28203 failed in 6 of 12 runs before its fix, and in 0 of 8 after it. The fo
 
 ## Seeds from 730000
 
-These ran on four cores of a machine with a load of about 80. **The target of 10,000 clean seeds is not met.** No failure is a regression since release 0.4.0.
+The first row is an earlier run by another model. The others ran on four cores of a machine with a load of about 80. **The target of 10,000 clean seeds is not met.** No failure is a regression since release 0.4.0.
 
 | Seeds from | Build | Finished | Failed |
 | --- | --- | --- | --- |
-| 730000 | 84d534a9 | 191 | 1 |
+| About 730000 | Not recorded | 191 | 1 |
 | 740000 | f474dcea, optimized | 334 | 0 |
 | 750000 | The same | 150 | 1 |
 
