@@ -1,7 +1,7 @@
 # The audit log omits changes of fingerprints
 - Status: open
 - Kind: security
-- Summary: `cdg redact --allow`, and a `cdg redact --text` without a match, change what the cluster erases for 90 days, and have no audit event.
+- Summary: `cdg redact --allow`, and a `cdg redact --text` without a match, change what the cluster erases for 90 days, and have no audit event
 - Known issue: `cdg audit` has no event for `cdg redact --allow`, or for a redaction that matches nothing yet
 - Advice: None
 - Scripts: `audit_omits_fingerprint_changes`

@@ -1,7 +1,7 @@
 # Blame credits an unmerged attempt that gave an equal file
 - Status: open
 - Kind: wrong answers
-- Summary: If two conversations make the same edit on two git branches, a later thread on the first branch blames that line on the second conversation, as `exact`.
+- Summary: If two conversations make the same edit on two git branches, a later thread on the first branch blames that line on the second conversation, as `exact`
 - Known issue: If a later conversation has written an equal file on another git branch, local blame names its prompt, although that branch was never merged
 - Advice: Compare the answer with `git blame`
 - Scripts: `blame_credits_abandoned_attempt`

@@ -1,7 +1,7 @@
 # An interrupted search erases a text that is uploaded after `--allow`
 - Status: open
 - Kind: data loss
-- Summary: After Ctrl-C of a mistaken `cdg redact --text` and a successful `--allow`, the nodes' search continues, and erases the text for good in new uploads.
+- Summary: After Ctrl-C of a mistaken `cdg redact --text` and a successful `--allow`, the nodes' search continues, and erases the text for good in new uploads
 - Known issue: The search of an interrupted `cdg redact --text` continues after `--allow`, and also erases uploads that follow it
 - Advice: Wait for the search to end before the text is used again, or restart the nodes in turn
 - Scripts: `interrupted_search_erases_allowed_text`

@@ -1,7 +1,7 @@
 # A `secret.toml` from step 1 revives the replaced cluster secret
 - Status: open
 - Kind: security
-- Summary: After a finished rotation, a mounted secret or a cluster directory from between its steps makes nodes accept the replaced secret again.
+- Summary: After a finished rotation, a mounted secret or a cluster directory from between its steps makes nodes accept the replaced secret again
 - Known issue: A Kubernetes secret or a cluster directory from the middle of a rotation brings back the replaced cluster secret, without a warning
 - Advice: Delete such copies after step 4
 - Scripts: `older_secret_file_revives_replaced_secret`

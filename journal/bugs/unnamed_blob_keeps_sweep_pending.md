@@ -1,7 +1,7 @@
 # A blob that no thread names keeps a sweep pending
 - Status: open
 - Kind: security
-- Summary: After `--no-wait`, the secret stays in a blob of a deleted thread, and the sweep does not finish.
+- Summary: After `--no-wait`, the secret stays in a blob of a deleted thread, and the sweep does not finish
 - Known issue: After `cdg redact --text --no-wait` or an interrupted command, a blob that no thread names keeps the secret and `cdg_pending_erasures` stays above 0
 - Advice: Repeat the command without `--no-wait`
 - Scripts: `unnamed_blob_keeps_sweep_pending`
