@@ -18,7 +18,7 @@ use crate::{Document, Result, Source};
 const MAX_REMOVED_COPY_COUNT: usize = 64;
 
 /// Returns the range at `clock` from the first to the last character of `range` at `start_clock`.
-fn map_range(
+pub(super) fn map_range(
     weave: &mut Weave,
     graph: &Graph,
     (start_clock, range): (Clock, &Range<u32>),
@@ -146,17 +146,15 @@ impl<S: Source> Document<S> {
             })?;
             let ranges = self.map_weave(&replacement.copy, &[clock], |index, weave, _| {
                 let merged_text = weave.read_text(&index.graph, merged_clock)?;
-                let find_range = |map: fn(&str, &str, Range<u32>) -> _| {
-                    (old_texts.iter())
-                        .find_map(|(text, range)| map(text, &merged_text, range.clone()))
-                };
-                // The copy that stays may have an edit by the other side. In a merge that lacks the comment, a similar
-                // line may be an earlier text instead.
-                let Some(range) = find_range(map_unchanged_range).or_else(|| {
-                    index
-                        .graph
-                        .includes(merged_clock, delta)
-                        .then(|| find_range(map_edited_range))?
+                let unchanged_range = (old_texts.iter()).find_map(|(text, range)| {
+                    map_unchanged_range(text, &merged_text, range.clone())
+                });
+                // The copy that stays may have an edit by the other side. A similar line is no copy if the range was
+                // deleted before the merge, and it may be an earlier text if the merge lacks the comment.
+                let Some(range) = unchanged_range.or_else(|| {
+                    let (side_text, range) = old_texts.get(1)?;
+                    (index.graph.includes(merged_clock, delta))
+                        .then(|| map_edited_range(side_text, &merged_text, range.clone()))?
                 }) else {
                     return Ok(None);
                 };

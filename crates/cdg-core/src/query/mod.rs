@@ -4,6 +4,7 @@ mod anchors;
 mod blame;
 mod characters;
 mod comment_copies;
+mod comment_pastes;
 mod comments;
 mod concurrent_moves;
 mod conflict_types;
