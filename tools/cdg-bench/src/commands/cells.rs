@@ -537,11 +537,6 @@ impl Subject {
             ),
             ("export agent-trace", "", json!({"version": "0.1.0"})),
             (
-                "export git",
-                "export git --repository ../repository -b export-{n}",
-                json!({"version": head}),
-            ),
-            (
                 "comment on a line",
                 &format!("comment {location} -m {secret}"),
                 json!({}),
@@ -555,6 +550,13 @@ impl Subject {
             ("fork", "fork ../fork-{n}", json!({"branch": "fork-{n}"})),
             ("merge", "merge fork-{n}", json!({"paths": ["new-{n}"]})),
             ("resolve", &format!("resolve {path}"), json!({})),
+            // The export refuses a version with conflicts.
+            ("resolve all files", "resolve .", json!({"holds": []})),
+            (
+                "export git",
+                "export git --repository ../repository -b export-{n}",
+                json!({"branch": "export-{n}"}),
+            ),
             (
                 "restore",
                 &format!("restore --source {delta} {old_path}"),
