@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cdg_core::{Conflict, Unit};
+use cdg_core::{Conflict, ConflictPaths, Unit};
 use cdg_graph::Frontier;
 
 use crate::error::Result;
@@ -44,6 +44,40 @@ impl Worktree {
             return Ok(version.clone());
         }
         state.add_open_holds(self.replica.read()?, &branch, version)
+    }
+
+    /// Checks the paths of `head` with and without this directory's holds. A held correction ends a
+    /// conflict only on this disk, and the branch keeps it.
+    pub fn check_conflicts(&mut self, head: &Frontier) -> Result<ConflictPaths> {
+        let shown = self.add_own_holds(head)?;
+        let mut paths = self.get_document().check_paths(head, |_| true)?;
+        if shown != *head {
+            let mut shown_paths = self.get_document().check_paths(&shown, |_| true)?;
+            paths.conflicted.append(&mut shown_paths.conflicted);
+            paths.unchecked.append(&mut shown_paths.unchecked);
+            (paths.unchecked).retain(|path| !paths.conflicted.contains(path));
+        }
+        Ok(paths)
+    }
+
+    /// Lists the conflicts of `head` at the paths that `is_selected` which only this directory's holds end.
+    pub fn list_conflicts_ended_by_holds(
+        &mut self,
+        head: &Frontier,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Result<Vec<Conflict>> {
+        let shown = self.add_own_holds(head)?;
+        if shown == *head {
+            return Ok(Vec::new());
+        }
+        let document = self.get_document();
+        let held_paths = list_changed_paths(document, head, &shown)?;
+        let is_held = |path: &str| held_paths.contains(path) && is_selected(path);
+        let mut conflicts = document.select_conflicts(head, is_held, 0, None, Unit::Scalar)?;
+        let remaining = document.select_conflicts(&shown, is_held, 0, None, Unit::Scalar)?;
+        let remaining = BTreeSet::from_iter(remaining.iter().map(|conflict| &*conflict.deltas));
+        conflicts.retain(|conflict| !remaining.contains(&*conflict.deltas));
+        Ok(conflicts)
     }
 
     /// Extends `conflicts`, which a merge at `target` has added to its result `merged`, by those with this

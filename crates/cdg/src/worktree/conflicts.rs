@@ -96,18 +96,25 @@ pub fn run_conflicts(arguments: ConflictsArguments) -> Result<()> {
     if arguments.markers {
         write_markers(&mut worktree, &arguments.paths)?;
     }
-    let (filter, version) = (
-        PathFilter::new(&worktree, &arguments.paths)?,
-        worktree.get_worktree_version()?,
-    );
+    let filter = PathFilter::new(&worktree, &arguments.paths)?;
+    let is_selected = |path: &str| filter.matches_path(path);
+    let head = worktree.get_head()?;
+    let mut head_conflicts = worktree.list_conflicts_ended_by_holds(&head, is_selected)?;
+    let skipped_count = arguments.skip.min(head_conflicts.len());
+    head_conflicts.drain(..skipped_count);
+    head_conflicts.truncate(arguments.max_count.unwrap_or(usize::MAX));
+    let mut report = describe_conflicts(&mut worktree, &head, &head_conflicts)?;
+    let version = worktree.add_own_holds(&head)?;
     let conflicts = worktree.get_document().select_conflicts(
         &version,
-        |path| filter.matches_path(path),
-        arguments.skip,
-        arguments.max_count,
+        is_selected,
+        arguments.skip - skipped_count,
+        (arguments.max_count).map(|count| count - head_conflicts.len()),
         Unit::Scalar,
     )?;
-    let report = describe_conflicts(&mut worktree, &version, &conflicts)?;
+    let mut disk_report = describe_conflicts(&mut worktree, &version, &conflicts)?;
+    report.conflicts.append(&mut disk_report.conflicts);
+    report.chains.append(&mut disk_report.chains);
     let holds = filter_holds(&mut worktree, &filter)?;
     let holds = add_patches(&mut worktree, holds)?;
     let output = ConflictsOutput { report, holds };

@@ -105,8 +105,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
     };
     let layout = worktree.get_layout().clone();
     let version = worktree.get_recorded_head()?;
-    let shown_version = worktree.add_own_holds(&version)?;
-    let paths = (worktree.get_document()).check_paths(&shown_version, |_| true)?;
+    let paths = worktree.check_conflicts(&version)?;
     let mut unmerged_branches = worktree.get_document().list_unmerged_branches(&version)?;
     unmerged_branches.retain(|name| !is_held_branch(name) && !is_saved_commit_branch(name));
     let commit = worktree.find_last_commit(&version)?;

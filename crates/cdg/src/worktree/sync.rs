@@ -270,7 +270,9 @@ pub fn run_sync(arguments: &SyncArguments) -> Result<()> {
         checkout.append_report(worktree.update_files()?);
     }
     // A watcher may have written a conflict before this command.
-    checkout.conflicted_paths = worktree.list_conflicted_paths()?;
+    let head = worktree.get_recorded_head()?;
+    let conflicted_paths = worktree.check_conflicts(&head)?.conflicted;
+    checkout.conflicted_paths = conflicted_paths.iter().map(ToString::to_string).collect();
     let previous_threads = sync_previous_threads(worktree.get_layout(), arguments)?;
     if let Err(error) = worktree.get_layout().erase_redacted_copies() {
         eprintln!(
