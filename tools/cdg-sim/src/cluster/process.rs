@@ -147,7 +147,7 @@ impl Process {
                 self.forward_origins.insert(connection, origin);
                 self.node.handle_connect(
                     connection,
-                    Identity::new_admin("node").into(),
+                    Identity::new_node().into(),
                     cdg_wire::Version::LATEST,
                 );
                 self.node
