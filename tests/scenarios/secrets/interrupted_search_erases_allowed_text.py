@@ -5,7 +5,7 @@ workers are paused meanwhile, which stands for a large project. The control lets
 """
 
 # /// cases
-# default = { duration_s = 20, failure = 'got .Use \*+.$' }
+# default = { duration_s = 20 }
 # ///
 
 import contextlib

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cdg_delta::BlobRange;
-use cdg_host::{ScanState, ThreadPage};
+use cdg_host::{FingerprintState, ScanState, ThreadPage};
 use cdg_wire::{AccessRole, Identity, Refusal, ShardId, ThreadName};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -55,6 +55,8 @@ struct ShardReports {
     /// The `after` of the next page of threads, if there is one.
     next_page: Option<String>,
     skipped_threads: BTreeSet<String>,
+    /// See [`SearchTask::is_cancelled_by_removal`].
+    is_cancelled_by_removal: bool,
     /// The number of earlier reports, which the client has received.
     dropped_count: usize,
     reports: VecDeque<ThreadReport>,
@@ -185,6 +187,8 @@ impl Searches {
                 remaining_count: 1,
             });
         }
+        let is_cancelled_by_removal =
+            !poll.search.is_dry_run && !self.is_text_allowed(poll.search.clone(), shard).await?;
         let state = self.start_search(key)?;
         let page = self.read_page(project, shard, String::new()).await?;
         let state = &mut *state.lock();
@@ -194,12 +198,22 @@ impl Searches {
                 queued_count: 0,
                 next_page: None,
                 skipped_threads: poll.skipped_threads.clone(),
+                is_cancelled_by_removal,
                 dropped_count: 0,
                 reports: VecDeque::new(),
             });
             state.add_page(shard, page);
         }
         Ok(state.answer_poll(&poll).expect("the shard was added"))
+    }
+
+    async fn is_text_allowed(&self, search: Search, shard: ShardId) -> Result<bool, Refusal> {
+        let cluster = self.context.config.get_cluster_id().0;
+        let state = self.context.inbox.read_shard(shard, move |reader| {
+            let key = (search.project.as_str(), search.text.as_str());
+            FingerprintState::read(reader, shard, key, &cluster, get_unix_ms())
+        });
+        Ok(state.await?.is_removed)
     }
 
     async fn read_page(
@@ -279,7 +293,10 @@ impl Searches {
             }
             let start_time_ms = state.lock().start_time_ms;
             let min_write_time_ms = state.lock().min_write_time_ms;
+            let is_cancelled_by_removal = (state.lock().shards.get(&shard))
+                .is_none_or(|reports| reports.is_cancelled_by_removal);
             let task = SearchTask {
+                is_cancelled_by_removal,
                 start_time_ms,
                 min_write_time_ms,
                 search: key.0.clone(),

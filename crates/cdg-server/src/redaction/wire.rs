@@ -140,6 +140,9 @@ pub(super) struct SearchTask {
     pub start_time_ms: u64,
     /// The start time that the client would give a later leader.
     pub min_write_time_ms: u64,
+    /// Whether a removed fingerprint of the text ends the search. A removal that precedes the search does not.
+    #[serde(default)]
+    pub is_cancelled_by_removal: bool,
     pub blob_ranges: BTreeSet<BlobRange>,
 }
 

@@ -13,11 +13,12 @@ use cdg_client::sync::{ServerConfig, SyncDriver, SyncError};
 use cdg_core::{Occurrences, Redaction, SearchGap, SearchedBlobs, TextBounds};
 use cdg_delta::REDACTION_PLACEHOLDER;
 use cdg_graph::ActorId;
-use cdg_host::FingerprintSet;
+use cdg_host::{FingerprintSet, FingerprintState};
 use cdg_index::{Result, SYNC_TIMEOUT, download_thread};
+use cdg_wire::{ShardId, ThreadName};
 
 use super::scanner::get_unix_ms;
-use super::wire::{ScanResult, ScanTask, ThreadReport};
+use super::wire::{ScanResult, ScanTask, ThreadReport, UNSEARCHED_PREFIX};
 use crate::admin::{AdminClient, RemoteShard};
 use crate::secret::SCANNER_TOKEN_SUFFIX;
 use crate::worker::{WorkerSettings, connect_to_node, write_json_line};
@@ -124,7 +125,9 @@ impl Worker {
         {
             matches.searched_blobs.remove(&range.blob);
         }
-        Arc::make_mut(self.get_clean_blobs(task)).extend(matches.searched_blobs);
+        if !matches.has_allowed_text {
+            Arc::make_mut(self.get_clean_blobs(task)).extend(matches.searched_blobs);
+        }
 
         let is_dry_run = (task.search.as_ref()).is_some_and(|task| task.search.is_dry_run);
         if !is_dry_run && !matches.redactions.is_empty() {
@@ -165,11 +168,16 @@ impl Worker {
         })
     }
 
-    fn read_current_fingerprints(&self, thread: &str) -> Result<FingerprintSet> {
+    /// Calls `read` with the current state of the shard of `thread`.
+    fn read_shard<T, E: ToString>(
+        &self,
+        thread: &str,
+        read: impl FnOnce(&mut RemoteShard, ShardId, &ThreadName) -> std::result::Result<T, E>,
+    ) -> Result<T> {
         let thread = thread.parse()?;
         let shard = cdg_wire::get_thread_shard(&thread, self.settings.config.shard_count);
         let client = AdminClient::new(self.client_config.clone(), REQUEST_TIMEOUT)?;
-        let result = FingerprintSet::read(&mut RemoteShard(client), shard, &thread, get_unix_ms());
+        let result = read(&mut RemoteShard(client), shard, &thread);
         Ok(result.map_err(|error| SyncError::Unavailable(error.to_string().into()))?)
     }
 
@@ -180,9 +188,19 @@ impl Worker {
         clean_blobs: &SearchedBlobs,
     ) -> Result<(ThreadReport, Matches)> {
         let (mut report, mut matches) = (ThreadReport::default(), Matches::default());
+        let cluster = self.settings.config.get_cluster_id().0;
         if let Some(requested) = &task.search {
             let mut found = document.search_text_except(&requested.search.text, clean_blobs)?;
             document.add_shared_ranges(&requested.blob_ranges, &mut found)?;
+            if requested.is_cancelled_by_removal && !found.redaction.is_empty() {
+                let state = self.read_shard(&task.thread, |reader, shard, thread| {
+                    let key = (thread.get_project(), requested.search.text.as_str());
+                    FingerprintState::read(reader, shard, key, &cluster, get_unix_ms())
+                })?;
+                if state.is_removed {
+                    (found, matches.has_allowed_text) = (Occurrences::default(), true);
+                }
+            }
             let tag = self.compute_tag(&task.thread, &requested.search.text);
             let mut reported = found.clone();
             if !requested.search.is_dry_run {
@@ -190,9 +208,14 @@ impl Worker {
                 document.add_past_redactions(has_tag, requested.start_time_ms, &mut reported)?;
             }
             report = ThreadReport::new(&task.thread, &reported);
+            if matches.has_allowed_text {
+                (report.failures).push(format!(
+                    "{UNSEARCHED_PREFIX}--allow has ended the redaction of the text"
+                ));
+            }
             matches.add_occurrences(requested.user.clone(), tag, found);
         }
-        let (mut texts, cluster) = (BTreeMap::new(), self.settings.config.get_cluster_id().0);
+        let mut texts = BTreeMap::new();
         if let Some(max_scalar_count) = task.fingerprints.get_max_text_bytes() {
             let bounds = TextBounds {
                 max_scalar_count,
@@ -206,14 +229,16 @@ impl Worker {
         texts.retain(|text, _| !text.trim_matches(REDACTION_PLACEHOLDER).is_empty());
         // The download may have uploads that follow the removal of a fingerprint of the task.
         if !texts.is_empty() {
-            let current = self.read_current_fingerprints(&task.thread)?;
+            let current = self.read_shard(&task.thread, |reader, shard, thread| {
+                FingerprintSet::read(reader, shard, thread, get_unix_ms())
+            })?;
             let text_count = texts.len();
             texts.retain(|text, _| {
                 current
                     .recover_texts(&cluster, text.as_bytes(), true)
                     .contains_key(text)
             });
-            matches.has_allowed_text = texts.len() < text_count;
+            matches.has_allowed_text |= texts.len() < text_count;
         }
         for (text, user) in texts {
             let mut found = document.search_text_except(&text, clean_blobs)?;
