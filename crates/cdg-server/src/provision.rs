@@ -436,6 +436,13 @@ impl ClusterDirectory {
         Ok(self.read_member_secrets()?.derive_node_token())
     }
 
+    /// Returns the node token of the oldest secret. The cluster accepts it until the end of a rotation.
+    pub fn derive_oldest_node_token(&self) -> Result<String, ServerError> {
+        let secrets = self.read_member_secrets()?;
+        let oldest = secrets.previous_secret.unwrap_or(secrets.secret);
+        Ok(MemberSecrets::from(oldest).derive_node_token())
+    }
+
     fn read_member_secrets(&self) -> Result<MemberSecrets, ServerError> {
         let original = || self.record.cluster_secret.clone().into();
         Ok(read_rotated_secrets(&self.path)?.unwrap_or_else(original))
@@ -561,7 +568,10 @@ impl ClusterDirectory {
             }
         }
         self.create_node_directory(id)?;
-        if let Some(secrets) = read_rotated_secrets(&self.path)? {
+        if let Some(mut secrets) = read_rotated_secrets(&self.path)? {
+            if let Some(stored) = read_rotated_secrets(directory)? {
+                secrets.remove_retired_secret(&stored);
+            }
             write_toml_file(&directory.join(SECRET_FILE), &secrets)?;
         }
         if self.record.tls_mode == TlsMode::Supplied {

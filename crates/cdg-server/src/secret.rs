@@ -18,7 +18,7 @@ pub(crate) const SCANNER_TOKEN_SUFFIX: &str = "+scanner";
 pub(crate) const USER_TOKEN_INFIX: &str = "+user=";
 
 /// The key whose possession makes a process a member of the cluster. It is never transmitted.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSecret(#[serde(with = "hex")] [u8; 32]);
 
 impl ClusterSecret {
@@ -65,6 +65,16 @@ impl MemberSecrets {
     /// Returns the token with which a node acts as a client of its own cluster.
     pub fn derive_node_token(&self) -> String {
         self.list_node_tokens().join(NODE_TOKEN_SEPARATOR)
+    }
+
+    /// Drops `previous_secret` if `stored` has `secret` without it, and so is from after that rotation.
+    pub(crate) fn remove_retired_secret(&mut self, stored: &Self) {
+        let is_stored = |secret: &ClusterSecret| {
+            stored.secret == *secret || stored.previous_secret.as_ref() == Some(secret)
+        };
+        if is_stored(&self.secret) {
+            self.previous_secret.take_if(|secret| !is_stored(secret));
+        }
     }
 
     pub(crate) fn list_node_tokens(&self) -> Vec<String> {

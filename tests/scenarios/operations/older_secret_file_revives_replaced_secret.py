@@ -8,8 +8,8 @@ add_node: a node is added with a backup of the cluster directory from between st
 """
 
 # /// cases
-# pod = { duration_s = 30, needs = ["setpriv"], failure = 'got ..has_admin_token.: True' }
-# add_node = { duration_s = 20, failure = 'got ..is_accepted.: True' }
+# pod = { duration_s = 30, needs = ["setpriv"] }
+# add_node = { duration_s = 20 }
 # ///
 
 import shutil

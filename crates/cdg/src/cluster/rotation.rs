@@ -109,12 +109,12 @@ pub fn rotate_secret(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Fails if the cluster has replaced the secret of `directory`, whose files could then not join it.
+/// Fails if the cluster has replaced a secret of `directory`, whose files would then not join it, or revive that secret.
 pub(super) fn check_cluster_secret(
     directory: &ClusterDirectory,
     connection: &ConnectionArguments,
 ) -> Result<()> {
-    let config = connection.load_node_config(directory, &directory.derive_node_token()?)?;
+    let config = connection.load_node_config(directory, &directory.derive_oldest_node_token()?)?;
     ensure!(
         is_token_accepted(config, connection.timeout)?,
         "the cluster refuses the secret of this directory, which predates a rotation; copy a running node's secret.toml to {}",
