@@ -41,9 +41,10 @@ pub struct AuditEvent {
     pub time_ms: u64,
     pub user: Arc<str>,
     pub action: AuditAction,
-    /// `None` for a backup, which reads every thread. The project for [`AuditAction::Retention`].
+    /// `None` for a backup, which reads every thread. The project for a change of a policy.
     pub thread: Option<String>,
-    /// The new retention period. It is the last field, and is not stored if it is `None`.
+    /// The new retention period, or with [`AuditAction::Redact`] the lifetime of a fingerprint, which is 0
+    /// for its removal. It is the last field, and is not stored if it is `None`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub period_ms: Option<u64>,
 }
@@ -59,6 +60,11 @@ impl AuditAction {
 }
 
 impl AuditEvent {
+    /// Returns whether this is a change of a retention policy or of a fingerprint, which each shard records.
+    pub fn is_policy_change(&self) -> bool {
+        self.action == AuditAction::Retention || self.period_ms.is_some()
+    }
+
     /// Returns the first key of the events of `hour`.
     pub fn build_hour_key(hour: u64) -> Vec<u8> {
         [KEY_PREFIX, &hour.to_be_bytes()].concat()

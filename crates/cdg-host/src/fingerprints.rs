@@ -35,7 +35,7 @@ use crate::sweep_state::{Sweep, is_sweep_key};
 
 const KEY_PREFIX: u8 = b'f';
 const FORMAT_VERSION: u8 = 2;
-const LIFETIME_MS: u64 = 90 * 24 * 3_600_000;
+pub(crate) const LIFETIME_MS: u64 = 90 * 24 * 3_600_000;
 const MAX_FINGERPRINT_COUNT: usize = 4096;
 /// The search hashes text only where these first bytes have the 16-bit code of some fingerprint.
 const PREFIX_BYTES: usize = *FINGERPRINT_TEXT_BYTES.start();

@@ -6,8 +6,8 @@ In the control, Bob redacts a text that his thread has.
 """
 
 # /// cases
-# allow = { duration_s = 5, failure = 'got \[\]$' }
-# no_match = { duration_s = 5, failure = 'got \[\]$' }
+# allow = { duration_s = 5 }
+# no_match = { duration_s = 5 }
 # ///
 
 import sys

@@ -10,11 +10,11 @@ use cdg_wire::{
 use super::{Host, JobOutput};
 use crate::ConnectionId;
 use crate::archive::refill::check_lost_objects;
-use crate::audit::AuditAction;
+use crate::audit::{AuditAction, AuditEvent};
 use crate::blobs::check_stored_erasures;
 use crate::catalog::{self, ThreadStatus};
 use crate::deletion::read_first_actors;
-use crate::fingerprints::FingerprintChange;
+use crate::fingerprints::{FingerprintChange, LIFETIME_MS};
 use crate::items::StagedItem;
 use crate::jobs::{BACKGROUND_QUEUE, Job, JobClass};
 use crate::log_reader::LogReader;
@@ -156,6 +156,7 @@ impl Host {
         let may_be_absent =
             !context.config.is_unrestored || matches!(request, Request::ForceDeleteThread { .. });
         let (shard_count, [key, _]) = (context.config.shard_count, context.config.receipt_keys);
+        let is_audited = context.config.get_unix_ms.is_some();
         let job = Job::new(
             shard,
             BACKGROUND_QUEUE,
@@ -197,10 +198,20 @@ impl Host {
                         is_active,
                         user: identity.user.clone(),
                     };
-                    let (revision, batch) =
+                    let event = AuditEvent {
+                        time_ms: unix_ms,
+                        user: identity.user.clone(),
+                        action: AuditAction::Redact,
+                        thread: Some(project.clone()),
+                        period_ms: Some(if is_active { LIFETIME_MS } else { 0 }),
+                    };
+                    let (revision, mut batch) =
                         change.build_write(reader, shard, cluster?, key, unix_ms)?;
                     if expected_revision.is_some_and(|expected| expected != revision) {
                         return Ok(RequestAction::Respond(Response::RevisionMismatch(revision)));
+                    }
+                    if is_audited {
+                        event.add_to_batch(&mut batch);
                     }
                     let staging_threads = is_active.then_some(threads);
                     Ok(RequestAction::WriteFingerprint {

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use cdg_host::audit::{AuditAction, AuditEvent};
+use cdg_host::audit::AuditEvent;
 use cdg_node::ShardId;
 use cdg_sync::SyncError;
 use cdg_wire::get_thread_shard;
@@ -11,7 +11,7 @@ use super::query::{AuditFilter, AuditPage, AuditRequest};
 use crate::admin::{AdminClient, AdminRequest};
 use crate::tokens::TOKEN_SHARD;
 
-/// The shards record one change of a retention policy within this time.
+/// The shards record one change of a retention policy or of a fingerprint within this time.
 const POLICY_CHANGE_WINDOW_MS: u64 = 60_000;
 
 impl AdminClient {
@@ -45,11 +45,12 @@ impl AdminClient {
         events.sort_by_key(|event| (event.time_ms, event.action as u8));
         let mut last_changes = HashMap::<_, AuditEvent>::new();
         events.retain(|event| {
-            event.action != AuditAction::Retention
-                || (last_changes.insert(event.thread.clone(), event.clone())).is_none_or(|last| {
-                    (&last.user, last.period_ms) != (&event.user, event.period_ms)
-                        || event.time_ms - last.time_ms > POLICY_CHANGE_WINDOW_MS
-                })
+            !event.is_policy_change()
+                || (last_changes.insert((event.action, event.thread.clone()), event.clone()))
+                    .is_none_or(|last| {
+                        (&last.user, last.period_ms) != (&event.user, event.period_ms)
+                            || event.time_ms - last.time_ms > POLICY_CHANGE_WINDOW_MS
+                    })
         });
         Ok(events)
     }

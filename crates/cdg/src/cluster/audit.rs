@@ -59,6 +59,10 @@ pub fn print_audit_log(arguments: Arguments) -> Result<()> {
                     "retention {}",
                     event.period_ms.map_or("off".to_owned(), format_period)
                 ),
+                AuditAction::Redact if let Some(period_ms) = event.period_ms => match period_ms {
+                    0 => "redact off".to_owned(),
+                    _ => format!("redact {}", format_period(period_ms)),
+                },
                 action => json!(action).as_str().unwrap_or_default().to_owned(),
             },
             event.thread.unwrap_or_else(|| "(all)".to_owned()),

@@ -78,6 +78,8 @@ fn each_kind_of_access_has_an_event_that_only_administrators_of_its_project_see(
         list_events(&admin, "--thread web/login --since 1d"),
         expected
     );
+    let mut expected = Vec::from(expected);
+    expected.insert(2, "alice redact web");
     assert_eq!(list_events(&lead, ""), expected);
     assert_eq!(
         list_events(&admin, "--user carol"),
