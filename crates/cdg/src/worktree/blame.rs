@@ -16,6 +16,8 @@ use super::messages::{MAX_PREVIEW_LINE_LENGTH, print_message};
 use super::output::{FormatArguments, Printer, Style, escape_controls, format_time};
 use super::sources::Source;
 
+const INCOMPLETE_CALL_NOTE: &str =
+    "Changed on disk, possibly by a tool call that has not completed.";
 const DELETION_NOTE: &str = "The last change of this line deleted text here.";
 
 #[derive(clap::Args)]
@@ -105,7 +107,7 @@ fn print_character_blame(printer: &mut Printer, blame: &CharacterBlame) -> io::R
             "The messages are in that thread, which is not on this disk (use `cdg clone`).",
         )?;
     } else if origin.messages.is_empty() {
-        printer.print_line("Changed on disk, possibly by a tool call that has not completed.")?;
+        printer.print_line(INCOMPLETE_CALL_NOTE)?;
     }
     for message in &origin.messages {
         printer.print_line("")?;
@@ -159,7 +161,10 @@ fn print_file_blame(printer: &mut Printer, blame: &FileBlame) -> io::Result<()> 
     printer.print_line("")?;
     causes.iter().zip(1..).try_for_each(|(cause, number)| {
         let summary = cause.messages.first().map(MessageView::format_summary);
-        let summary = summary.unwrap_or_else(|| format!("A message in thread {}", cause.thread));
+        let summary = summary.unwrap_or_else(|| match cause.candidates.is_empty() {
+            true => format!("A message in thread {}", cause.thread),
+            false => INCOMPLETE_CALL_NOTE.to_owned(),
+        });
         printer.print_styled(Style::Yellow, format!("[{number}] {summary}"))
     })
 }
