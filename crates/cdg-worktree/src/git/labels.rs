@@ -260,7 +260,8 @@ impl Repository {
     }
 
     /// Labels those of `files` that git has written. `staged_blobs` are those of `previous`.
-    /// `is_stated_removal` accepts the paths that a tool call removes, which no unmerged commit explains.
+    /// `is_stated_removal` accepts the paths that a tool call removes, which an unmerged commit explains only
+    /// if that removal is committed.
     pub(crate) fn label_paths(
         &self,
         [previous, current]: [&GitSnapshot; 2],
@@ -313,7 +314,8 @@ impl Repository {
         let histories = self.read_path_histories([previous, current], writes, &evidence)?;
         let blobs = PathBlobs::from_iter(evidence.iter().filter_map(|(&path, evidence)| {
             let history = &histories[path];
-            if history.has_unmerged_removal && evidence.is_removal() && !is_stated_removal(path) {
+            let is_own_removal = evidence.committed_blobs.is_empty() && is_stated_removal(path);
+            if history.has_unmerged_removal && evidence.is_removal() && !is_own_removal {
                 return Some((path.to_owned(), None));
             }
             let label = evidence.select_label(|blob| match writes.is_committed(path, Some(blob)) {
