@@ -154,6 +154,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [How the benchmarks get and check their answers](benchmark-method.md)
 - [What the fixes after 0.3 cost](cost-of-fixes.md)
 - [What the redesigns after 0.3.1 cost](cost-of-redesigns.md)
+- [What the bug fixes after 0.4.0 cost](cost-of-bug-fixes.md)
 - [The last comparison with 0.3.1, and the figures that it replaced](final-measurements.md)
 - [Simulator: what it found, and whether its checks work](simulator.md)
 - [Checking working directories against a ledger](workflow-ledger.md)
