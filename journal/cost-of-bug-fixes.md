@@ -9,7 +9,7 @@ reads `/proc`, and the merge rules changed. None of that had been timed.
 | --- | --- |
 | **The storm may be acknowledged later** | The median p99 is 2.5 s instead of 0.9 s. All three runs miss the target of 1 s, against one before. The ranges overlap, and the worst run of each build took 2.9 s |
 | Its rejoin is unchanged | The median p99 is 23.1 s instead of 23.0 s. Both miss the target of 8 s |
-| Beside large ignored directories, prompt and `Bash` hooks take about 3 ms more | 19 to 22% by median without a watcher, against at most 7% in the same repository without those directories. The ranges overlap |
+| Beside large ignored directories, prompt and `Bash` hooks take about 3 ms more | 19 to 22% by median without a watcher. Without those directories, their medians fell by 6 to 7%. The ranges overlap |
 | The first blame after a session may be slower | 504 ms instead of 300 with 1,000 files, but no slower with 20,000. The ranges overlap |
 | A save takes about 6% longer, and pipelined saves are 8% fewer | By median. The ranges overlap |
 | Merges and forks are unchanged | The medians are within 10%, or lower |
