@@ -6,13 +6,16 @@
 //! "ur" + token hash   a TokenRecord as JSON
 //! "uv"                random bytes that change with every write, so that nodes poll only this key
 //! "ux" + token hash   the hash of a revoked token; it overrides a record that a delayed request stores
+//! "ux" + user marker  one for each revocation of all tokens of a user; see `find_next_user_marker`
 //! ```
 //!
 //! These keys sort after all thread data, so a scan of them reads none of it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
 use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_node::ShardId;
 use cdg_wire::Identity;
@@ -143,6 +146,20 @@ pub(crate) fn create_delete_batch(hash: TokenHash) -> WriteBatch {
     batch.delete(create_record_key(hash));
     batch.put([REVOCATION_KEYS.start, &hash.0].concat(), hash.0.to_vec());
     batch
+}
+
+/// Returns the hash that the next revocation of all tokens of `user` adds to `revoked_hashes`. It is
+/// the hash of no token, and names that are [`cdg_wire::is_same_user`] share it.
+pub(crate) fn find_next_user_marker(revoked_hashes: &BTreeSet<Bytes>, user: &str) -> TokenHash {
+    let name = match user.contains('@') {
+        true => user.to_lowercase(),
+        false => user.to_owned(),
+    };
+    let key = blake3::derive_key("cdg user revocation v1", name.as_bytes());
+    (0..=u64::MAX)
+        .map(|index| TokenHash(blake3::keyed_hash(&key, &index.to_be_bytes()).into()))
+        .find(|marker| !revoked_hashes.contains(&marker.0[..]))
+        .expect("`revoked_hashes` has fewer elements than there are indexes")
 }
 
 pub(crate) fn create_admin_batch(record: AdminTokenRecord) -> WriteBatch {

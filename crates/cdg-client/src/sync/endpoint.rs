@@ -168,7 +168,8 @@ pub(super) fn match_proxy(
     let Some(url) = config.proxy.as_deref() else {
         return Ok(None);
     };
-    if UNPROXIED_HOSTS.contains(&&*parse_host(name)?.to_str()) {
+    let host = parse_host(name)?.to_str().to_ascii_lowercase();
+    if UNPROXIED_HOSTS.contains(&&*host) || has_wildcard_match(&config.no_proxy, &host) {
         return Ok(None);
     }
     let target: Uri =
@@ -184,6 +185,15 @@ pub(super) fn match_proxy(
     let proxy =
         match_proxy(url).filter(|proxy| matches!(proxy.uri().scheme_str(), Some("http" | "https")));
     proxy.map(Some).ok_or_else(|| create_proxy_error(name))
+}
+
+/// Matches the entries `*SUFFIX` and `PREFIX*` of `no_proxy`, which [`Matcher`] ignores. `host` is lowercase.
+fn has_wildcard_match(no_proxy: &str, host: &str) -> bool {
+    let no_proxy = no_proxy.to_ascii_lowercase();
+    no_proxy.split(',').map(str::trim).any(|entry| {
+        (entry.strip_prefix('*')).is_some_and(|suffix| host.ends_with(suffix))
+            || (entry.strip_suffix('*')).is_some_and(|prefix| host.starts_with(prefix))
+    })
 }
 
 fn create_proxy_error(name: &str) -> SyncError {

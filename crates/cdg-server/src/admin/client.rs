@@ -208,6 +208,19 @@ impl AdminClient {
         Ok(())
     }
 
+    /// Makes each running sign-on of `user` fail, unless a later [`Self::list_tokens`] has its token.
+    pub fn cancel_sign_ons(&mut self, user: &str) -> Result<(), SyncError> {
+        if self.read_sign_on_settings()?.is_none() {
+            return Ok(());
+        }
+        let marker = tokens::find_next_user_marker(&self.read_revoked_hashes()?, user);
+        self.exchange_json(&AdminRequest::DeleteToken(marker))
+    }
+
+    pub(crate) fn read_revoked_hashes(&mut self) -> Result<BTreeSet<Bytes>, SyncError> {
+        (self.read_values(TOKEN_SHARD, tokens::REVOCATION_KEYS)).map(BTreeSet::from_iter)
+    }
+
     /// Commits an administrator token of a generation above `min_generation` and above all recorded ones.
     pub fn rotate_admin_token(&mut self, min_generation: u64) -> Result<String, SyncError> {
         let recorded_generation = self
@@ -250,8 +263,7 @@ impl AdminClient {
 
     pub fn list_tokens(&mut self) -> Result<Vec<TokenRecord>, SyncError> {
         let values = self.read_values(TOKEN_SHARD, tokens::RECORD_KEYS)?;
-        let revoked_hashes =
-            BTreeSet::from_iter(self.read_values(TOKEN_SHARD, tokens::REVOCATION_KEYS)?);
+        let revoked_hashes = self.read_revoked_hashes()?;
         let mut records: Vec<TokenRecord> = values
             .iter()
             .map(|value| serde_json::from_slice(value).map_err(create_decode_error))

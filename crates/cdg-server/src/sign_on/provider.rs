@@ -1,5 +1,6 @@
 //! The requests to the identity provider. They block, and `openidconnect` verifies every response.
 
+use std::cell::Cell;
 use std::error::Error;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use openidconnect::{
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::attempt::Attempt;
 use super::settings::{Claims, check_url};
@@ -116,6 +118,17 @@ fn remove_unused_token_fields(mut response: HttpResponse) -> HttpResponse {
         *response.body_mut() = serde_json::to_vec(&fields).expect("JSON values are serializable");
     }
     response
+}
+
+/// Returns the claims of a UserInfo `response` in JSON, and leaves only `sub` for the library to verify.
+/// It would reject the whole response for one claim of a nonstandard type.
+fn take_json_claims(response: &mut HttpResponse) -> Option<Claims> {
+    if !response.status().is_success() {
+        return None;
+    }
+    let claims: Claims = serde_json::from_slice(response.body()).ok()?;
+    *response.body_mut() = json!({ "sub": claims.get("sub") }).to_string().into();
+    Some(claims)
 }
 
 /// The library's errors have their details in their sources.
@@ -236,10 +249,20 @@ impl<'a> Provider<'a> {
         let Some(request) = request.ok().filter(|_| is_needed) else {
             return Ok(claims);
         };
+        let json_claims = Cell::new(None);
         let user_info: Result<UserInfoClaims<OtherClaims, CoreGenderClaim>, _> =
-            request.request(&self.http);
+            request.request(&|request| {
+                let mut response = self.http.call(request)?;
+                json_claims.set(take_json_claims(&mut response));
+                Ok::<_, SignOnError>(response)
+            });
         match user_info {
-            Ok(user_info) => Ok(merge_claims(claims, convert_claims(&user_info))),
+            Ok(user_info) => {
+                let user_info = json_claims
+                    .take()
+                    .unwrap_or_else(|| convert_claims(&user_info));
+                Ok(merge_claims(claims, user_info))
+            }
             Err(_) if is_complete => Ok(claims),
             Err(error) => Err(SignOnError::Unavailable(format_error(
                 "cannot read the user's claims",
@@ -250,11 +273,13 @@ impl<'a> Provider<'a> {
 }
 
 /// The ID token's claims take precedence, but neither source can override the other's mark of an
-/// unverified address.
+/// unverified address. In UserInfo, that is any `email_verified` other than `true`, `"true"` and `null`.
 fn merge_claims(mut id_claims: Claims, user_info: Claims) -> Claims {
     for (name, value) in user_info {
-        if !id_claims.contains_key(&name) || name == "email_verified" && value == false {
-            id_claims.insert(name, value);
+        if name == "email_verified" && ![Value::Null, json!(true), json!("true")].contains(&value) {
+            id_claims.insert(name, false.into());
+        } else {
+            id_claims.entry(name).or_insert(value);
         }
     }
     id_claims
@@ -268,9 +293,24 @@ fn convert_claims(claims: &impl Serialize) -> Claims {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
-
     use super::*;
+
+    #[test]
+    fn a_nonstandard_mark_in_user_info_is_unverified() {
+        for (mark, expected) in [
+            (json!("false"), false),
+            (json!(0), false),
+            (json!("true"), true),
+            (Value::Null, true),
+        ] {
+            let [id_claims, user_info] =
+                [json!(true), mark].map(|mark| convert_claims(&json!({ "email_verified": mark })));
+            assert_eq!(
+                merge_claims(id_claims, user_info)["email_verified"],
+                expected
+            );
+        }
+    }
 
     #[test]
     fn an_address_is_unverified_if_either_source_marks_it() {

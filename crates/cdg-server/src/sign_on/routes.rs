@@ -24,7 +24,7 @@ use super::{SignOnError, SignOnSettings};
 use crate::admin::AdminClient;
 use crate::config::Config;
 use crate::secret::SIGN_ON_TOKEN_PREFIX;
-use crate::tokens::TokenRecord;
+use crate::tokens::{TokenRecord, find_next_user_marker};
 use crate::{ServerError, TokenHash};
 
 const COOKIE_NAME: &str = "cdg_sign_on";
@@ -212,6 +212,7 @@ async fn finish_attempt(
         )));
     };
     let issue_token = move |settings: SignOnSettings, client: &mut AdminClient| {
+        let earlier_revocations = client.read_revoked_hashes()?;
         let claims = Provider::discover(&settings)?.exchange_code(&attempt, code)?;
         let identity = settings.create_identity(&claims)?;
         let secret = format!(
@@ -228,12 +229,18 @@ async fn finish_attempt(
         };
         let hash = record.hash;
         let token = client.store_token(secret, record)?;
-        // A change of the settings commits before this read, or else its command lists the token.
-        if client.read_sign_on_settings()?.as_ref() != Some(&settings) {
+        let marker = find_next_user_marker(&earlier_revocations, &user);
+        // A change or a revocation commits before these reads, or else its command lists the token.
+        let refusal = if client.read_sign_on_settings()?.as_ref() != Some(&settings) {
+            Some("an administrator has changed the sign-on settings; start the sign-on again")
+        } else if client.read_revoked_hashes()?.contains(&marker.0[..]) {
+            Some("an administrator has revoked this user's tokens during the sign-on")
+        } else {
+            None
+        };
+        if let Some(reason) = refusal {
             // After a failure the record expires, and nobody has its secret.
             client.revoke_tokens(&[hash]).ok();
-            let reason =
-                "an administrator has changed the sign-on settings; start the sign-on again";
             return Err(SignOnError::Refused(reason.into()));
         }
         let response = match destination {

@@ -126,7 +126,13 @@ pub fn run_token_command(arguments: Arguments) -> Result<()> {
             print_tokens(vec![client.enable_token(record)?], arguments.json)
         }
         Command::Revoke { id, user } => {
-            print_tokens(revoke_tokens(&mut client, id, user)?, arguments.json)
+            // The stored tokens are revoked even if this fails.
+            let cancellation =
+                (user.as_deref()).map_or(Ok(()), |user| client.cancel_sign_ons(user));
+            let records = revoke_tokens(&mut client, id, user);
+            cancellation
+                .context("cannot cancel the user's running sign-ons; repeat the command")?;
+            print_tokens(records?, arguments.json)
         }
     }
 }
