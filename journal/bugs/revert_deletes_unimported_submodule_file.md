@@ -1,6 +1,6 @@
 # A guest's edit in a submodule that the owner lacks was recorded as the whole file, and `cdg revert` deleted that file
 - Status: fixed
-- Kind: loss
+- Kind: data loss
 - Scripts: `revert_deletes_unimported_submodule_file`
 - Finder: a model that tested checkouts
 - Trigger: The owner cloned without `--recurse-submodules`. The guest has the submodule, and its agent changes one line of a file there.
