@@ -44,7 +44,7 @@ what git has merged. In another thread it was the union of all branches, which h
 | What about holds? | Refusing every held file blocks unrelated lines. Accepting the hold first publishes what nobody has reviewed. | Plan for the disk and for the head. The results must differ by exactly the text of the holds that stay, so the result is checked, not only the plan. |
 | Has git brought an edit from another branch? | Equal content: another prompt may have made the same edit. Git's ancestry: a squash has none. | The origins of git's writes on this branch give a version, and the edits in it have arrived. A later edit that inserts nothing has no origin. It is undone only if this branch had what it removes, and nobody else has removed that. |
 | Which branch of an earlier thread was committed? | The prompt's own: a feature branch or a subagent's may be the merged one. | For each file, the one with the smallest diff to the current file. A tie goes to the prompt's branch. |
-| Whose are the lines that a hook sets aside and applies again? | The origin always decides: a call that restores deleted text could then not be reverted. | The first writer's, if git made the previous write and no edit call states them. A revert first kept every such write, also the removal of a merged file. It now requires an earlier edit that may be uncommitted and is not its message's own. Requiring one call was rejected: a backup and its restoration can be two calls. |
+| Whose are the lines that a hook sets aside and applies again? | The origin always decides: a call that restores deleted text could then not be reverted. | The first writer's, if git made the previous write and no edit call states them. A revert keeps every such write, [also the removal of a merged file](bugs/revert_keeps_edit_after_git_command.md). Requiring an earlier edit that may be uncommitted [erased restored work](bugs/revert_erases_restored_work.md), and was undone. Requiring one call was rejected: a backup and its restoration can be two calls. |
 
 What remains a guess: if the current thread itself repeats a pure deletion that an earlier thread made only on a discarded branch, [that branch is the closest](bugs/revert_undoes_repeated_deletion.md).
 A removed file still costs a search of all files if it is another thread's, or if git ran during its prompt.

@@ -63,7 +63,4 @@ A checkout that fails after its removals changes neither the index nor the reflo
 The first version compared the targets with `HEAD` of the previous scan, and so held a committed `git rm` of a file that `origin/main` lacks. Two existing
 tests caught that. A removal now counts only while git's index has the file.
 
-It also labelled an agent's own `git rm`, which `cdg revert` then kept. A path that an open call passes to `rm` or `git rm` is now exempt, unless the removal is already committed, which had the label before. A call that merely
-names the path is not, because `git checkout other -- PATH` does that too. A removal by a script, a wildcard or a person still gets the label.
-
 A failed checkout of a commit that none of the 20 latest references names, and that removes nothing since its merge base, still looks like `rm`.

@@ -4,10 +4,13 @@ A thread has a binary file of 600 MiB without the secret. The node's data segmen
 1 GiB, as in the test of docs/reference/limits.md. It stores and serves that file within that limit.
 Another thread then redacts a text, and the node must keep running, also after a restart. The
 control omits the redaction.
+
+An abort during the first sweep is always an error. The other exits also occur in the control: they
+are the expected failure of `node_exits_at_data_limit_with_large_blob`.
 """
 
 # /// cases
-# default = { duration_s = 60, large = true }
+# default = { duration_s = 60, large = true, failure = 'got .*\[(None|1), ', intermittent = true }
 # ///
 
 import resource

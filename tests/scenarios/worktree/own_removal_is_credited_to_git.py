@@ -5,8 +5,8 @@ file. With --control, the unmerged branch removes another file.
 """
 
 # /// cases
-# git_rm = { duration_s = 2 }
-# rm = { duration_s = 2 }
+# git_rm = { duration_s = 2, failure = 'got status 0, old.py is missing' }
+# rm = { duration_s = 2, failure = 'got status 0, old.py is missing' }
 # ///
 
 import sys

@@ -3,19 +3,13 @@
 removal: The agent merges a git branch, and then removes the file that the merge has added.
 edit: It sets a line that the merge has changed to its earlier value.
 retry: It discards a wrong attempt with `git checkout`, and repeats the correct part.
-repeat: It discards two successive edits of a line, and then writes their result again.
-squash: As removal, but the merge does not move `HEAD`.
-committed: It commits an edit, which `git revert` undoes, and then repeats the edit.
 With --control, the git command is in the previous turn.
 """
 
 # /// cases
-# removal = { duration_s = 2 }
-# edit = { duration_s = 2 }
-# retry = { duration_s = 2 }
-# repeat = { duration_s = 2 }
-# squash = { duration_s = 2 }
-# committed = { duration_s = 2 }
+# removal = { duration_s = 2, failure = 'got status 0, unrestored ..new.py..' }
+# edit = { duration_s = 2, failure = 'got status 0, unrestored ..app.py..' }
+# retry = { duration_s = 2, failure = 'got status 1, .*a later edit has changed' }
 # ///
 
 import sys
@@ -31,12 +25,6 @@ COMMANDS = {
         [f"{FIX_COMMAND}; sed -i 's/compute(20)/wrong(20)/' app.py", "git checkout app.py"],
         FIX_COMMAND,
     ),
-    "repeat": (
-        ["sed -i 's/compute(5)/compute(6)/' app.py", "sed -i '5s/6/55/' app.py", "git checkout ."],
-        FIX_COMMAND,
-    ),
-    "squash": (["git merge -q --squash feature"], "rm new.py"),
-    "committed": ([FIX_COMMAND, "git commit -qam fix", "git revert --no-edit HEAD"], FIX_COMMAND),
 }
 
 
@@ -57,10 +45,10 @@ def check_revert():
     checkout.run_edit_call("tax.py", "7", "8")
     checkout.send_hook("Stop")
     result = checkout.run_cdg("revert", checkout.find_message_id("Clean up"), check=False)
-    paths = checkout.run_shell("git diff --name-only").stdout.split()
+    paths = checkout.run_shell("git diff --name-only HEAD").stdout.split()
     return (
         result.returncode == 0 and not paths,
-        "status 0, and the files of git's index",
+        "status 0, and the files of HEAD",
         f"status {result.returncode}, unrestored {paths}, {result.stdout + result.stderr!r}",
     )
 

@@ -273,10 +273,14 @@ impl<'a> Provider<'a> {
 }
 
 /// The ID token's claims take precedence, but neither source can override the other's mark of an
-/// unverified address. In UserInfo, that is any `email_verified` other than `true`, `"true"` and `null`.
+/// unverified address. In UserInfo, that is any `email_verified` other than `true`, `null`, and
+/// `"true"` in any letter case.
 fn merge_claims(mut id_claims: Claims, user_info: Claims) -> Claims {
     for (name, value) in user_info {
-        if name == "email_verified" && ![Value::Null, json!(true), json!("true")].contains(&value) {
+        let is_true = |text: &str| text.eq_ignore_ascii_case("true");
+        if name == "email_verified"
+            && !(value.is_null() || value == json!(true) || value.as_str().is_some_and(is_true))
+        {
             id_claims.insert(name, false.into());
         } else {
             id_claims.entry(name).or_insert(value);

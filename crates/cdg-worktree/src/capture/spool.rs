@@ -324,24 +324,6 @@ impl Database {
         })
     }
 
-    /// Lists the [`ToolCall::removed_paths`](crate::hooks::event::ToolCall::removed_paths) of the calls
-    /// that have no closing hook, or whose changes were deferred at it.
-    pub fn list_stated_removals(&self) -> Result<BTreeSet<String>> {
-        let (entries, mut paths_by_call) = (self.query_entries("1", [])?, BTreeMap::new());
-        for event in entries.iter().filter_map(SpoolEntry::get_event) {
-            match &event.kind {
-                EventKind::ToolEnd(call) if event.deferred_changes.is_empty() => {
-                    paths_by_call.remove(&event.format_call_key(call));
-                }
-                EventKind::ToolStart(call) | EventKind::ToolEnd(call) => {
-                    paths_by_call.insert(event.format_call_key(call), &call.removed_paths);
-                }
-                _ => {}
-            }
-        }
-        Ok(paths_by_call.into_values().flatten().cloned().collect())
-    }
-
     /// Returns whether a call of the session of `event` is open, or is not recorded yet.
     pub fn has_session_calls(&self, event: &HookEvent) -> Result<bool> {
         let entries = self.query_entries("1", [])?;

@@ -64,13 +64,7 @@ impl MessageEdits {
         let (frontier, message) = (document.get_graph().get_frontier(), result.message);
         for change in document.list_message_edit_versions(&frontier, message)? {
             let mut files = read_change(document, &change.from, change.to[0], change.certainty)?;
-            remove_restorations(
-                document,
-                message,
-                &mut edits,
-                &mut files,
-                &mut result.warnings,
-            )?;
+            remove_restorations(document, message, &mut files, &mut result.warnings)?;
             edits.append(&mut files);
         }
         add_unrecorded_writes(document, message, &edits, &mut result.warnings)?;

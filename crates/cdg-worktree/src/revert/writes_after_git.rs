@@ -16,8 +16,6 @@ pub struct WritesAfterGit {
     writes: BTreeMap<DeltaId, DeltaId>,
     /// Git's consecutive writes that at most the writes of one cause follow.
     pub last_git_writes: Vec<FileWrite>,
-    /// The last delta that precedes `last_git_writes` and that git did not write.
-    pub preceding_edit: Option<DeltaId>,
 }
 
 impl WritesAfterGit {
@@ -29,7 +27,7 @@ impl WritesAfterGit {
         paths: &[&str],
     ) -> Result<Self> {
         let (mut writes, mut git_writes) = (BTreeMap::new(), Vec::new());
-        let (mut last_cause, mut last_edit, mut preceding_edit) = (None, None, None);
+        let mut last_cause = None;
         for write in document.list_write_log(version, file, paths)? {
             let is_git = *document.get_run_structure(write.first)?.author == *IMPORT_AUTHOR;
             let (cause, certainty, _) = document.get_cause(write.first)?;
@@ -40,18 +38,13 @@ impl WritesAfterGit {
             last_cause = cause;
             if is_git {
                 git_writes.push(write);
-                preceding_edit = last_edit;
-                continue;
-            }
-            last_edit = Some(write.last);
-            if certainty != Certainty::Exact && !git_writes.is_empty() {
+            } else if certainty != Certainty::Exact && !git_writes.is_empty() {
                 writes.insert(write.first, write.last);
             }
         }
         Ok(Self {
             writes,
             last_git_writes: git_writes,
-            preceding_edit,
         })
     }
 

@@ -71,8 +71,11 @@ pub fn run_sign_on_command(arguments: Arguments) -> Result<()> {
     let mut client = arguments.connection.create_admin_client()?;
     let settings = match arguments.command {
         Command::Enable(options) => {
-            let settings = options.into_settings()?;
+            let mut settings = options.into_settings()?;
             check_provider(&settings)?;
+            // Only `cdg token enable --all` ends the suspension of a restore.
+            let previous = client.read_sign_on_settings()?;
+            settings.is_suspended = previous.is_some_and(|previous| previous.is_suspended);
             client.write_sign_on_settings(Some(settings.clone()))?;
             Some(settings)
         }
