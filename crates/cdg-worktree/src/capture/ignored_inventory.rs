@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,8 @@ const INVENTORY_KEY: &str = "ignored_inventory";
 /// These bound what the inventory adds to each full scan. The ignored directories share them equally.
 const MAX_DIRECTORY_COUNT: usize = 256;
 const MAX_NAME_COUNT: usize = 2048;
+/// A younger file may be one that a generator stages, and is about to move to its final path.
+const MIN_FILE_AGE_MS: u64 = 1000;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Listing {
@@ -73,6 +76,11 @@ fn read_listing(path: &Path, old: Option<&Listing>, max_name_count: usize) -> Op
             listing.subdirectories.push(name);
         } else {
             let old = old.and_then(|old| old.files.get(&name));
+            let change_time_ms = metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000;
+            if old.is_none() && change_time_ms.abs_diff(get_time_ms() as i64) < MIN_FILE_AGE_MS {
+                listing.fingerprint = 0;
+                continue;
+            }
             let sketch = Sketch::update(old, &entry.path(), &metadata);
             listing.files.insert(name, sketch);
         }

@@ -1,0 +1,9 @@
+# A file that a generator stages in an ignored directory keeps its later files out of the thread
+- Status: fixed
+- Kind: wrong answers
+- Scripts: `watcher_lists_generated_files`
+- Finder: the scenario, in CI
+- Symptom: Beside a watcher, about 200 of 300 generated files were listed as possibly private, in 24 of 24 runs. No release has this bug.
+- Cause: The watcher's first scan put one staged file into the inventory of ignored directories. Only a full scan refreshes that, so each later file that resembled it counted as its saved copy.
+- Fix: A file enters the inventory only after it has been unchanged for 1 s. A younger private file that is then moved out and saved before the next full scan is not recognized, like one that no scan has seen.
+- Test: the scenario's case `ignored`
