@@ -279,7 +279,7 @@ fn merge_claims(mut id_claims: Claims, user_info: Claims) -> Claims {
     for (name, value) in user_info {
         let is_true = |text: &str| text.eq_ignore_ascii_case("true");
         if name == "email_verified"
-            && !(value.is_null() || value == json!(true) || value.as_str().is_some_and(is_true))
+            && !([Value::Null, json!(true)].contains(&value) || value.as_str().is_some_and(is_true))
         {
             id_claims.insert(name, false.into());
         } else {
