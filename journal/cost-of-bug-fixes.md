@@ -7,7 +7,7 @@ reads `/proc`, and the merge rules changed. None of that had been timed.
 
 | Result | Evidence |
 | --- | --- |
-| **The storm may be acknowledged later** | The median p99 is 2.5 s instead of 0.9 s. All three runs miss the target of 1 s, against one before. The ranges overlap, and the worst run of each build took 2.9 s |
+| **The storm may be acknowledged later** | The median p99 is 2.5 s instead of 0.9 s. All three runs miss the target of 1 s, against one before. The ranges overlap, and the worst run of each build took 2.9 s. [Five more rounds](#five-more-rounds-of-the-storm) did not reproduce this: 1.4 s instead of 1.7 s |
 | Its rejoin is unchanged | The median p99 is 23.1 s instead of 23.0 s. Both miss the target of 8 s |
 | Beside large ignored directories, prompt and `Bash` hooks take about 3 ms more | 19 to 22% by median without a watcher. Without those directories, their medians fell by 6 to 7%. The ranges overlap |
 | The first blame after a session may be slower | 504 ms instead of 300 with 1,000 files, but no slower with 20,000. The ranges overlap |
@@ -19,7 +19,7 @@ Some p99s of hooks rose by over 25% and others fell. No difference was profiled 
 
 ## Method
 
-*Before* is b3e5ee14 and *after* is 14b7af98; later commits were not measured. Release builds ran alternately, in three rounds without a warm-up, on a virtual machine with
+*Before* is b3e5ee14 and *after* is 14b7af98; a later commit ran [only the storm](#five-more-rounds-of-the-storm). Release builds ran alternately, in three rounds without a warm-up, on a virtual machine with
 32 AMD EPYC cores and 128 GiB that ran nothing else. Each commit ran its own `cdg-bench` and generated its own input from the recorded traces. The benchmarks' source is the same in both.
 
 **The physical host was busy at first.** The CPUs waited for it for 34, 27 and 0.7 s in the rounds of *before*, and for 843, 0.9 and 1.4 s in those of *after*.
@@ -62,6 +62,35 @@ Tables list every run in order, in milliseconds unless they say otherwise.
 | **Acknowledged, p99** | 2,888, 869, 615 | 2,473, 2,888, 1,019 | 2.85 |
 | A replica's CPU time, p50 | 2,510, 1,040, 1,150 | 1,270, 1,140, 1,180 | 1.03 |
 | A replica's peak memory, p50, MiB | 341, 343, 342 | 334, 363, 358 | 1.05 |
+
+## Five more rounds of the storm
+
+**The slower acknowledgements did not reproduce, but the runs vary too much to exclude a regression.** The p99 ranges from 0.6 to 4.8 s before, and from 0.7 to 4.3 s after.
+Each build misses the target of 1 s in three of five runs.
+
+Here *after* is 841ea453. Release builds ran alternately, *before* first and without a warm-up, on a fresh virtual machine with 32 AMD EPYC cores and 128 GiB
+that ran nothing else. Its physical host was shared. All ten runs passed their checks.
+
+```sh
+# In each checkout, with the recorded traces in CDG_TRACE_DIR. Only the last command is repeated.
+cargo build --release --locked
+target/release/cdg-bench storm --profile typing --seed 7919 --input storm.input --generate-only
+target/release/cdg-bench storm --profile typing --seed 7919 --input storm.input --state-hashes 8
+```
+
+| Figure | Before | After | Ratio of medians |
+| --- | --- | --- | --- |
+| **Acknowledged, p99** | 4,845, 604, 796, 1,700, 3,893 | 877, 3,647, 1,392, 4,346, 702 | 0.82 |
+| Acknowledged, p50 | 2,087, 261, 366, 1,274, 719 | 399, 447, 1,149, 689, 336 | 0.62 |
+| Acknowledged, maximum | 5,133, 636, 4,859, 6,695, 4,338 | 935, 3,740, 1,503, 5,372, 717 | 0.31 |
+| Rejoin, p50 | 27,439, 21,129, 21,015, 23,140, 19,669 | 19,712, 16,016, 19,739, 19,920, 19,549 | 0.93 |
+| Rejoin, p99 | 36,055, 24,962, 25,427, 27,209, 24,849 | 23,820, 20,472, 24,778, 26,452, 25,474 | 0.97 |
+| A replica's CPU time, p50 | 2,600, 1,200, 1,200, 1,180, 1,140 | 1,180, 1,170, 1,170, 1,200, 1,170 | 0.98 |
+| A replica's peak memory, p50, MiB | 341, 345, 347, 343, 347 | 354, 345, 347, 346, 352 | 1.01 |
+| The CPUs' wait for the physical host, s | 23.2, 23.4, 15.3, 19.1, 4.7 | 16.3, 15.4, 58.4, 10.2, 10.1 | 0.81 |
+
+The machine's first run, of *before*, used twice the CPU time per replica. Without the first pair, the median acknowledgement p99 is 1.2 s before and 2.5 s after,
+so the direction depends on that pair. The run with the least wait for the physical host still had a p99 of 3.9 s. The variation was not profiled.
 
 ## Local store
 
@@ -213,5 +242,3 @@ Medians, unless a row says p99, which is the second slowest of 100 samples. `cdg
 - **Archiving a backlog**, which now reads each object back.
 - Reading `/proc` on a machine with thousands of processes or descriptors.
 - The `mixed` storm, the fleet, several machines, and a store of 1M keystrokes.
-
-More rounds of the storm alone, on a quiet host, would decide whether its acknowledgements regressed.
