@@ -5,8 +5,8 @@ A thread has a binary file of 600 MiB without the secret. The node's data segmen
 Another thread then redacts a text, and the node must keep running, also after a restart. The
 control omits the redaction.
 
-An abort during the first sweep is always an error. The other exits also occur in the control: they
-are the expected failure of `node_exits_at_data_limit_with_large_blob`.
+An abort during the first sweep is always an error. The other exits also occur in the control, and
+are the expected failure.
 """
 
 # /// cases
