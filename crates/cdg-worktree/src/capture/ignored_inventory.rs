@@ -23,7 +23,7 @@ const INVENTORY_KEY: &str = "ignored_inventory";
 /// These bound what the inventory adds to each full scan. The ignored directories share them equally.
 const MAX_DIRECTORY_COUNT: usize = 256;
 const MAX_NAME_COUNT: usize = 2048;
-/// A younger file may be one that a generator stages, and is about to move to its final path.
+/// A younger file is known only by its name, because a generator may be staging it.
 const MIN_FILE_AGE_MS: u64 = 1000;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -77,8 +77,11 @@ fn read_listing(path: &Path, old: Option<&Listing>, max_name_count: usize) -> Op
         } else {
             let old = old.and_then(|old| old.files.get(&name));
             let change_time_ms = metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000;
-            if old.is_none() && change_time_ms.abs_diff(get_time_ms() as i64) < MIN_FILE_AGE_MS {
+            if old.is_none_or(|old| *old == Sketch::default())
+                && change_time_ms.abs_diff(get_time_ms() as i64) < MIN_FILE_AGE_MS
+            {
                 listing.fingerprint = 0;
+                listing.files.insert(name, Sketch::default());
                 continue;
             }
             let sketch = Sketch::update(old, &entry.path(), &metadata);

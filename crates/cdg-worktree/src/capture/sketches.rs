@@ -17,7 +17,7 @@ const MAX_GROWTH_FACTOR: u64 = 4;
 const MAX_APPENDED_BYTES: u64 = 256;
 
 /// The size, a hash of the change time, and the least hashes of 8 adjacent bytes.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Sketch(u64, u32, Vec<u32>);
 
 /// Lists the sorted, distinct hashes of each 8 adjacent bytes among the first `max_bytes`.
