@@ -22,6 +22,10 @@ const MAX_COUNT_REQUESTS: usize = 10;
 pub(crate) fn start_heap_prefault(
     count_backlog_deltas: impl FnMut() -> Option<u64> + Send + 'static,
 ) {
+    // Temporary: measures the prefault alone.
+    if std::env::var_os("CDG_EXPERIMENT_PREFAULT").is_some_and(|value| value == "0") {
+        return;
+    }
     let builder = std::thread::Builder::new().name("cdg-prefault".into());
     let result = builder.spawn(|| {
         if wait_for_large_storm(count_backlog_deltas, COUNT_INTERVAL) {
