@@ -239,3 +239,56 @@ thread; those two were then reset to their initial disks. That is two rolled-bac
 
 **The question about `cdg watch` is not answered.** The void run used up the time limit, which ended this run 50 s after its start. 23 of 38 machines had reported, two of the four earlier
 unfinished ones among them: 180 replicas, with a median of 16.3 s and at most 20.2 s. Whether the other 15 were still rejoining or were already verifying is unknown.
+
+## Where the time goes at b3e5ee14
+
+`mixed`, seed 6101, 300 replicas, 15M deltas, TLS. Three 8-core nodes, and 38 8-core machines with a cache each. Raw TCP from the nodes was 1,122, 1,152 and
+740 MB/s. Every replica verified its files; in runs 1 to 3 also its state hash. Runs 2 and 3 reused the cluster and the caches of run 1, with new threads,
+so the index worker was busy with the earlier ones. Times are seconds.
+
+| | Run 1 | Run 2 | Run 3 | Through `cdg watch` |
+| --- | --- | --- | --- | --- |
+| **Rejoin, p99** | **5.5** | **4.4** | **6.4** | **19.0** |
+| Ready; acknowledged, p99 | 4.8; 1.8 | 4.1; 2.2 | 4.9; 2.3 | 19.0; 2.5 |
+| Limit of rejoin: the host sends 186 MB to each follower (0.3), then the slowest machine writes eight copies | 1.5 | 1.9 | 1.2 | 1.8, without its files |
+| Acknowledged: half; 90%; last | 1.1; 1.6; 1.9 | 1.2; 2.0; 2.2 | 1.4; 2.2; 2.4 | 1.6; 2.4; 2.7 |
+| Files parts stored | 2.2; 2.3; 3.2 | 2.4; 2.4; 2.7 | 2.5; 2.6; 3.1 | 2.7; 2.8; 3.0 |
+| Ready | 3.1; 3.7; 5.1 | 3.4; 3.8; 4.2 | 3.5; 3.8; 5.1 | 14.6; 17.8; 19.3 |
+| Rejoined | 4.0; 4.2; 5.8 | 4.0; 4.1; 4.8 | 4.2; 4.2; 6.5 | 14.6; 17.9; 19.3 |
+| Long tail of rejoin | 1.6 | 0.7 | 2.3 | 1.4 |
+| One message request: typical; slowest 1% | 0.10; 0.32 | 0.06; 0.22 | 0.10; 0.36 | 1.4; 1.9, a whole `cdg blame` |
+| *Replicas until 90% had rejoined, % of samples* | | | | |
+| Computing or waiting for a core; on disk | 60; 5 | 60; 4 | 54; 5 | 67; 7 |
+| Sending and waiting for the acknowledgement | 9 | 15 | 17 | 6 |
+| Waiting for files parts; a message; transcripts | 11; 1; 8 | 13; 0; 5 | 14; 1; 8 | 2; 8; 0, and 8 in reads |
+| Their machines: % of cores in user; kernel code | 34; 30 | 33; 29 | 30; 26 | 39; 39 |
+| A replica's CPU time, median; peak MiB, p99 | 2.2; 369 | 2.1; 356 | 2.0; 361 | 9.0; 522 |
+| The host: % of cores idle; MB/s received; sent | 38; 47; 192 | 39; 48; 197 | 32; 47; 200 | Not recorded |
+| Why the last machine was last | It lost 41% of its cores to the hypervisor | It lost 18% | It lost 50%, and waited for its disk | It lost 16% |
+
+### Under faults and slow hardware
+
+One run each, on the same machines, p99.
+
+| Condition | Acknowledged | Ready | Rejoin | Other results |
+| --- | --- | --- | --- | --- |
+| All three nodes lose power during the uploads. Then the caches are split in two for 25 s, and one node loses power again | 4.1 | 9.2 | 17.0 | All 300 state hashes are right. A replica sent up to 41 MB. `cdg-faults record` beside it passed, with 101,690 calls and 26,932 acknowledged deltas |
+| Node disks at 3,000 IOPS and 125 MiB/s, beside 125,000 deltas/s to other threads | 3.5 | 5.1 | 6.2 | Those threads' acknowledgement p99 rose from about 30 ms to 287 ms in the worst second |
+| The host's link at 100 Mbit/s | 5.8 | 7.7 | 8.5 | The node gave up all of its shards about 5 s after the start |
+
+### What follows
+
+1. **The phases run one after another.** Uploads take until 2.2 s against a limit of 0.3, while a third of the host's cores are idle. Merging then takes 0.8 s,
+   and transcripts another 0.6 to 0.9 s. Replicas wait for a third of their time, so the coordination must change.
+2. **The tail is the machines that have half a core for each replica.** Only less CPU time helps them. The kernel takes nearly half of it, and the heap prefault alone 0.4 to 0.5 cores of each machine.
+3. **`cdg watch`, the interface that people use, is three to four times slower,** at 9 s of CPU time. Its profile on one machine is flat: conflict listing, decompression, page faults and sorting lead, at 3 to 6% each.
+4. **The index worker never caught up.** It used a full core of each node for all ten minutes after their last restart. A minute after the other threads' traffic had ended, 1,100 to 1,800 threads were pending.
+
+`cdg-bench storm --watch` failed in two of three runs before its start: `cdg clone` on a fast machine uploads deltas, and `prepare_template` on a slow one then
+refuses the count. The other machines wait at the barrier until they are stopped. Starting the machine with replica 0 about 20 s after the others avoided it.
+
+## Question about the uploads
+
+Uploads end at 2.2 s against a limit of 0.3, while a third of the host's cores are idle, and on loopback they take 0.5 s. What does an upload wait for on a real link, and which of the windows, piece sizes
+and download budgets matter? Does the heap prefault pay by itself, and where is the kernel's time on a replica machine? The clients' start, their caches and the host's packet rate all depend on the
+number of machines, so the cluster is that of the target. A temporary build logs each upload's stages on the host, and reads those limits from the environment.
