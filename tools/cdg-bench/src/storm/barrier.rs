@@ -11,16 +11,17 @@ use crate::target::{AUTHOR, STEP_TIMEOUT, Target, start_driver};
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const START_DELAY_SECONDS: u64 = 3;
 
-/// Announces `prepared_count` replicas, waits until all machines together have announced
-/// `replica_count`, and returns the Unix time at which all of them start.
+/// Announces `prepared_count` replicas at the barrier `name`, waits until all machines together have
+/// announced `replica_count` there, and returns a Unix time at which all of them can start.
 pub fn wait_for_machines(
     target: &Target,
     thread: &str,
+    name: &str,
     prepared_count: usize,
     replica_count: usize,
 ) -> Result<u64> {
-    let directory = target.scratch.join("barrier");
-    let mut replica = Replica::open(&directory, &format!("{thread}-barrier"), AUTHOR)?;
+    let directory = target.scratch.join(name);
+    let mut replica = Replica::open(&directory, &format!("{thread}-{name}"), AUTHOR)?;
     replica.write(|transaction| {
         transaction.append_message(Role::System, &prepared_count.to_string(), None, None)
     })?;

@@ -145,6 +145,7 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         (None, Some(range)) => Some(barrier::wait_for_machines(
             &target,
             &thread,
+            "barrier",
             range.len(),
             replica_count,
         )?),
@@ -229,6 +230,11 @@ fn start_replicas(
 ) -> Result<(Vec<Worker>, Vec<u32>)> {
     let template = target.scratch.join(TEMPLATE_DIRECTORY);
     prepare_template(target, thread, input, range.start == 0)?;
+    if arguments.watch && arguments.range.is_some() {
+        // `cdg clone` uploads deltas, which would fail the delta count of a slower machine's template.
+        let replica_count = input.description.replica_count;
+        barrier::wait_for_machines(target, thread, "templates", range.len(), replica_count)?;
+    }
     let thread_count = match arguments.empty_stores {
         true => 1,
         false => (get_core_count() / range.len()).max(1),
