@@ -14,6 +14,9 @@ pub struct CharacterLink {
     pub delta: DeltaId,
     pub depth: u64,
     pub time_ms: u64,
+    /// The number of imports between `file` and the version that matches the commit. Each import
+    /// precedes the edits of its line, whatever `time_ms` and `depth` are in the two threads.
+    pub import_count: usize,
     /// It is exact only if the thread has recorded the commit, and has exactly its version of the file.
     pub cause: Cause,
 }

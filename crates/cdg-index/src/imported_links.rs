@@ -97,10 +97,12 @@ impl ImportedCharacter {
 
     /// Returns the edits in `files` that wrote the character until `time_s`, and the character in the
     /// imports of the threads that did not write it. No commit confirms a link, so none is exact.
+    /// Each link gets `import_count` as its [`CharacterLink::import_count`].
     pub fn link_to_files(
         &self,
         files: &[Arc<FileRecord>],
         time_s: u64,
+        import_count: usize,
     ) -> (Vec<CharacterLink>, Vec<Self>) {
         let (mut links, mut earlier) = (Vec::new(), Vec::new());
         for (file, line) in self.list_sources(files) {
@@ -126,6 +128,7 @@ impl ImportedCharacter {
                         delta: insertion.delta,
                         depth: insertion.depth,
                         time_ms: insertion.time_s * 1000,
+                        import_count,
                         cause,
                     });
                 }

@@ -232,7 +232,8 @@ fn find_last_finding(
                 .into_iter()
                 .chain(deletion)
                 .map(move |(finding, is_deletion)| {
-                    let time = finding.links.first().map(|link| (link.time_ms, link.depth));
+                    let time = (finding.links.first())
+                        .map(|link| (Reverse(link.import_count), link.time_ms, link.depth));
                     let order = (
                         !character.is_whitespace(),
                         finding.commit_rank,

@@ -603,8 +603,9 @@ impl HistoryTracer {
         let old_fingerprints = LazyCell::new(|| {
             BTreeSet::from_iter(old_lines.iter().copied().map(compute_fingerprint))
         });
-        let mut visited = BTreeSet::new();
+        let (mut visited, mut import_count) = (BTreeSet::new(), 0);
         while !pending.is_empty() {
+            import_count += 1;
             pending.retain(|entry| {
                 !old_fingerprints.contains(&entry.1.get_fingerprint())
                     && visited.insert(entry.clone())
@@ -614,7 +615,7 @@ impl HistoryTracer {
                 files.extend(self.run_query(&query)?.files.into_iter().map(Arc::new));
             }
             for ((line, column), source) in std::mem::take(&mut pending) {
-                let (found, earlier) = source.link_to_files(&files, time_s);
+                let (found, earlier) = source.link_to_files(&files, time_s, import_count);
                 let own = &mut links.get_mut(&line).expect("it was selected").columns[column];
                 own.extend(found);
                 deduplicate_links(own);
