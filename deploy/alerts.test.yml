@@ -111,6 +111,30 @@ tests:
         exp_alerts:
           - exp_labels: { job: "cdg", instance: "node1", severity: "warning" }
             exp_annotations: { summary: "A checksum failed on the disk of node1." }
+  - name: CdgLogDiscarded for a first sample above 0
+    interval: 1m
+    input_series:
+      - series: cdg_discarded_logs_total{job="cdg",instance="node1"}
+        values: _x10 4x70
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: CdgLogDiscarded
+        exp_alerts:
+          - exp_labels: { job: "cdg", instance: "node1", severity: "warning" }
+            exp_annotations: { summary: "node1 discarded entries that a forced recovery replaced." }
+      - { eval_time: 75m, alertname: CdgLogDiscarded }
+  - name: CdgDiskDamaged for a first sample above 0
+    interval: 1m
+    input_series:
+      - series: cdg_damaged_blocks_total{job="cdg",instance="node1"}
+        values: _x10 4x70
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: CdgDiskDamaged
+        exp_alerts:
+          - exp_labels: { job: "cdg", instance: "node1", severity: "warning" }
+            exp_annotations: { summary: "A checksum failed on the disk of node1." }
+      - { eval_time: 75m, alertname: CdgDiskDamaged }
   - name: CdgReplicasDiverged
     interval: 1m
     input_series:

@@ -21,7 +21,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} knows no host for some shards."
       - alert: CdgLogDiscarded
-        expr: increase(cdg_discarded_logs_total[1h]) > 0
+        # `increase` is 0 for a node that counts before its first scrape after an outage.
+        expr: >
+          increase(cdg_discarded_logs_total[1h]) > 0
+          or (cdg_discarded_logs_total > 0 unless cdg_discarded_logs_total offset 1h)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} discarded entries that a forced recovery replaced."
@@ -58,7 +61,10 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 14 days."
       - alert: CdgDiskDamaged
-        expr: increase(cdg_damaged_blocks_total[1h]) > 0 or cdg_disk_repairs_total > 0
+        expr: >
+          increase(cdg_damaged_blocks_total[1h]) > 0
+          or (cdg_damaged_blocks_total > 0 unless cdg_damaged_blocks_total offset 1h)
+          or cdg_disk_repairs_total > 0
         labels: { severity: warning }
         annotations:
           summary: "A checksum failed on the disk of {{ $labels.instance }}."

@@ -7,7 +7,6 @@ Prometheus has no sample of that node in the rule's range, as after an outage of
 # /// cases
 # default.duration_s = 75
 # default.needs = ["prometheus"]
-# default.failure = 'got \[.*\] with [1-9]\d* discarded logs'
 # ///
 
 import json
