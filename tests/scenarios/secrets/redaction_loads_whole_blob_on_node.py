@@ -4,19 +4,16 @@ A thread has a binary file of 600 MiB without the secret. The node's data segmen
 1 GiB, as in the test of docs/reference/limits.md. It stores and serves that file within that limit.
 Another thread then redacts a text, and the node must keep running, also after a restart. The
 control omits the redaction.
-
-An abort during the first sweep is always an error. The other exits also occur in the control, and
-are the expected failure.
 """
 
 # /// cases
-# default = { duration_s = 60, large = true, failure = 'got .*\[(None|1), ', intermittent = true }
+# default = { duration_s = 200, large = true }
 # ///
 
 import resource
 import time
 
-from support.case import IS_CONTROL, require_trigger, run_comparison, wait_until
+from support.case import IS_CONTROL, run_comparison, wait_until
 from support.directories import SECRET, THREAD, create_repository, start_cluster
 from support.operations import read_metrics
 
@@ -25,8 +22,9 @@ FILE_MIB, LIMIT_BYTES, TIMEOUT_S = 600, 1 << 30, 90
 
 def restart_with_limit(cluster):
     cluster.kill_nodes()
-    cluster.start_nodes(1)
-    resource.prlimit(cluster.nodes[1].pid, resource.RLIMIT_DATA, (LIMIT_BYTES, -1))
+    # Without a limit at its start, the allocator reserves an arena that alone exceeds LIMIT_BYTES.
+    limits = (LIMIT_BYTES, resource.RLIM_INFINITY)
+    cluster.start_nodes(1, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_DATA, limits))
     wait_until(lambda: cluster.nodes[1].poll() is not None or cluster.is_healthy(), 60)
 
 
@@ -50,10 +48,7 @@ def compute_results():
     with (owner.root / "disk.img").open("wb") as file:
         for _ in range(FILE_MIB):
             file.write(bytes(range(256)) * 4096)
-    result = owner.run_shell("cdg sync; rm disk.img; cdg sync", check=False)
-    # See journal/bugs/node_exits_at_data_limit_with_large_blob.md.
-    require_trigger(cluster.nodes[1].poll() is None, "the node has exited before the redaction")
-    assert result.returncode == 0, result.stderr
+    owner.run_shell("cdg sync; rm disk.img; cdg sync")
     with cluster.open_replica(THREAD) as replica:
         replica.call_method("sync")
     other.run_shell("cdg init --thread shop/other; cdg sync")

@@ -58,13 +58,14 @@ class Cluster(ClusterCommands):
         self.start_nodes(*self.addresses)
         self.require_health()
 
-    def start_nodes(self, *node_ids):
+    def start_nodes(self, *node_ids, **options):
         for node_id in node_ids:
             log = (self.directory / f"{node_id}.log").open("a")
             self.nodes[node_id] = start_process(
                 ["serve", "--config", self.directory / f"node-{node_id}/cdg.toml"],
                 stdout=log,
                 stderr=log,
+                **options,
             )
 
     def kill_nodes(self, *node_ids):
