@@ -8,7 +8,7 @@ use cdg_delta::{BlobId, ConflictRecord, FileId, FileMode, Operation, RunHeader};
 use cdg_graph::{DeltaId, Graph, PagedList, PagedVec};
 use rustc_hash::FxHashMap;
 
-use super::merges::MergeWrites;
+use super::merges::{MergeWrites, is_check_record};
 use super::{FileNumber, Register, RunKind, RunNumber, RunRecord, RunTable};
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -20,6 +20,8 @@ pub(crate) struct FileRecord {
     pub removals: Register<()>,
     pub resolutions: Register<()>,
     pub conflict_records: Vec<(DeltaId, Arc<ConflictRecord>)>,
+    /// Those of `conflict_records` that are replacements or conflicts of the file tree. Unlike checks, they are rare.
+    pub tree_records: Vec<(DeltaId, Arc<ConflictRecord>)>,
     pub merge_writes: MergeWrites,
     /// Whether any splice has an origin, or any delta is a revival.
     pub has_restored_text: bool,
@@ -123,6 +125,9 @@ impl FileTable {
                 let follows_edit = previous.is_some_and(|run| run.kind == RunKind::Splices);
                 (record.merge_writes).add_record(graph, (id, conflict), follows_edit);
                 record.conflict_records.push((id, conflict.clone()));
+                if !is_check_record(conflict) {
+                    record.tree_records.push((id, conflict.clone()));
+                }
             }
             _ => {}
         }
@@ -161,6 +166,7 @@ impl FileTable {
                 removals: Register::default(),
                 resolutions: Register::default(),
                 conflict_records: Vec::new(),
+                tree_records: Vec::new(),
                 merge_writes: MergeWrites::default(),
                 has_restored_text: false,
                 splice_runs: PagedVec::default(),

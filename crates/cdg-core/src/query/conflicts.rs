@@ -293,7 +293,7 @@ impl ConflictFinder<'_> {
     /// Finds the conflicts of `kind` that merges have recorded, because no deltas show them.
     fn find_recorded_conflict(self, file: &FileRecord, kind: ConflictKind) -> Option<Vec<DeltaId>> {
         let (graph, mut deltas) = (&self.index.graph, Vec::new());
-        for (id, record) in &file.conflict_records {
+        for (id, record) in &file.tree_records {
             if let Some((_, sides)) = decode_tree_conflict(record).filter(|found| found.0 == kind)
                 && graph.includes(self.clock, *id)
                 && sides.iter().all(|&side| graph.is_ancestor(side, *id))

@@ -103,7 +103,7 @@ impl Index {
     pub(super) fn find_replacement(&self, removal: DeltaId, clock: Clock) -> Option<FileId> {
         let next = Some(removal.advance_by(1)).filter(|&id| self.graph.includes(clock, id))?;
         let file = &self.files[self.runs.find_record(next)?.file?];
-        let mut records = file.conflict_records.iter();
+        let mut records = file.tree_records.iter();
         (records.any(|(id, record)| *id == next && decode_replacement(record) == Some(removal)))
             .then_some(file.id)
     }
@@ -182,7 +182,7 @@ impl Index {
         let (mut replacements, mut pending) =
             (Vec::new(), Vec::from_iter(self.files.find_record(file)));
         while let Some(kept) = pending.pop() {
-            for (id, record) in &kept.conflict_records {
+            for (id, record) in &kept.tree_records {
                 if let Some(removal) = decode_replacement(record)
                     && self.graph.includes(clock, *id)
                     && self.graph.is_ancestor(removal, *id)
