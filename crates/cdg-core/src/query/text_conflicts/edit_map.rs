@@ -160,25 +160,37 @@ impl Effect {
         other_clock: Clock,
     ) -> Self {
         let mut effect = Self::default();
-        let find_last_exclusive = |earliest: DeltaId, latest: DeltaId| {
-            let count = graph.get_included_count(clock, latest.actor);
-            let id = DeltaId::new(latest.actor, latest.sequence.min(count.checked_sub(1)?));
-            (earliest <= id && !graph.includes(other_clock, id)).then_some(id)
+        // The deltas of `actor` that only `clock` has. The range is reversed if `other_clock` has more.
+        let get_exclusive = |actor: ActorId| {
+            graph.get_included_count(other_clock, actor)..graph.get_included_count(clock, actor)
         };
+        let find_last_exclusive = |earliest: DeltaId, latest: DeltaId, exclusive: &Range<u32>| {
+            let sequence = latest.sequence.min(exclusive.end.checked_sub(1)?);
+            (earliest.sequence.max(exclusive.start) <= sequence)
+                .then_some(DeltaId::new(latest.actor, sequence))
+        };
+        // The spans of all deletions of one fragment are adjacent, and have the same insertion.
+        let (mut inserter, mut inserter_exclusive) = (None, 0..0);
         for span in spans {
+            let (earliest, latest) = (span.get_earliest_id(), span.get_latest_id());
+            let exclusive = get_exclusive(latest.actor);
             if let Some(deleted) = span.deleted {
-                let last_index = (deleted.length - 1) * u32::from(deleted.is_typed);
-                let insertion = || {
-                    let origin = deleted.origin?;
-                    find_last_exclusive(origin, origin.advance_by(last_index))
-                };
-                let deletion = find_last_exclusive(span.get_earliest_id(), span.get_latest_id());
-                effect
-                    .hidden_ids
-                    .extend(deletion.into_iter().chain(insertion()));
+                (effect.hidden_ids).extend(find_last_exclusive(earliest, latest, &exclusive));
+                if let Some(origin) = deleted.origin {
+                    if inserter.replace(origin.actor) != Some(origin.actor) {
+                        inserter_exclusive = get_exclusive(origin.actor);
+                    }
+                    let last =
+                        origin.advance_by((deleted.length - 1) * u32::from(deleted.is_typed));
+                    (effect.hidden_ids).extend(find_last_exclusive(
+                        origin,
+                        last,
+                        &inserter_exclusive,
+                    ));
+                }
             }
-            if !graph.includes(clock, span.get_earliest_id())
-                || graph.includes(other_clock, span.get_latest_id())
+            if exclusive.end <= earliest.sequence
+                || latest.sequence < exclusive.start
                 // A revival is an edit only compared with a version in which the text is deleted.
                 || span.cancelled.as_ref().is_some_and(|deletions| {
                     let get_count = |actor| graph.get_included_count(other_clock, actor);
@@ -192,11 +204,11 @@ impl Effect {
             let (part_count, part_length) = if is_uniform { (1, length) } else { (length, 1) };
             for index in 0..part_count {
                 let id = span.get_id(index);
-                let insertion = span.get_deleted_insertion(index);
-                if !graph.includes(clock, id) || graph.includes(other_clock, id) {
+                if !exclusive.contains(&id.sequence) {
                     continue;
                 }
-                if insertion.is_some_and(|insertion| !graph.includes(other_clock, insertion)) {
+                let insertion = span.get_deleted_insertion(index);
+                if insertion.is_some_and(|id| inserter_exclusive.start <= id.sequence) {
                     effect.has_hidden_deletions = true;
                     continue;
                 }
