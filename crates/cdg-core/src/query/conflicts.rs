@@ -11,7 +11,7 @@ use super::file_index::FileIndex;
 use super::merge_sides::{MergeSides, are_concurrent, has_common_descendant};
 use super::merge_writes::{MIN_USER_ACTOR, decode_tree_conflict};
 use super::path_merge::FileWrites;
-use super::text_conflicts::{FileOverlaps, Overlap};
+use super::text_conflicts::{FileOverlaps, Overlap, OverlapQuery};
 use crate::index::{FileRecord, Index, Register, RunKind};
 use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
@@ -536,11 +536,11 @@ impl<S: Source> Document<S> {
                     .filter(|state| find_entry(&stored, state).is_none());
                 let batch = Vec::from_iter(missing.take(batch_size).cloned());
                 batch_size = batch_size.saturating_mul(2);
-                for (state, entry) in
-                    batch
-                        .iter()
-                        .zip(self.find_overlaps(&batch, clock, needed_count)?)
-                {
+                for (state, entry) in batch.iter().zip(self.find_overlaps(
+                    &batch,
+                    clock,
+                    OverlapQuery::First(needed_count),
+                )?) {
                     stored.insert_entry(state.entry.file, &entry);
                     overlaps.get_or_insert(entry.overlaps);
                 }
@@ -591,13 +591,13 @@ impl<S: Source> Document<S> {
         let missing = Vec::from_iter(missing.cloned());
         let mut batches = vec![&missing[..]];
         while let Some(batch) = batches.pop() {
-            match self.find_overlaps(batch, clock, 1) {
+            match self.find_overlaps(batch, clock, OverlapQuery::Existence) {
                 Err(Error::MissingTranscript(_)) if batch.len() > 1 => {
                     batches.extend(batch.chunks(1))
                 }
                 Err(Error::MissingTranscript(_)) => {}
                 entries => batch.iter().zip(entries?).for_each(|(state, entry)| {
-                    stored.insert_entry(state.entry.file, &!entry.overlaps.is_empty())
+                    stored.insert_entry(state.entry.file, &entry.has_overlap())
                 }),
             }
         }

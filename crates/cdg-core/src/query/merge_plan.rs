@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::merge_sides::MergeSides;
 use super::path_merge::{FileWrites, GitBases};
-use super::text_conflicts::{FileCheck, LineEvidence};
+use super::text_conflicts::{FileCheck, LineEvidence, OverlapQuery};
 use crate::tree::FileState;
 use crate::{Conflict, ConflictKind, Document, Error, Result, Source, Unit};
 
@@ -223,16 +223,13 @@ impl<S: Source> Document<S> {
                 .filter(|(file, _)| is_clean(file))
                 .map(|(file, _)| file.state.clone()),
         );
-        let mut overlaps = match self.find_overlaps(&states, check.clock, 1) {
+        let mut overlaps = match self.find_overlaps(&states, check.clock, OverlapQuery::Existence) {
             // A record that changes nothing is harmless, and better than waiting for a transcript.
             Err(Error::MissingTranscript(_)) => return Ok(()),
             overlaps => overlaps?.into_iter(),
         };
         check.files.retain(|(file, _)| {
-            !is_clean(file)
-                || overlaps
-                    .next()
-                    .is_some_and(|entry| !entry.overlaps.is_empty())
+            !is_clean(file) || overlaps.next().is_some_and(|entry| entry.has_overlap())
         });
         Ok(())
     }

@@ -32,5 +32,5 @@ pub use markers::MarkedText;
 pub(crate) use merge_check::FileCheck;
 pub(crate) use merge_edits::MergeEdit;
 pub(super) use overlap_finder::Overlap;
-pub(super) use overlaps::FileOverlaps;
+pub(super) use overlaps::{FileOverlaps, OverlapQuery};
 pub(super) use repairs::list_repairs;

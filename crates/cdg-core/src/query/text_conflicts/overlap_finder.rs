@@ -167,6 +167,8 @@ pub(super) struct OverlapFinder<'a> {
     pub keystrokes: &'a Keystrokes,
     /// The deltas that `keystrokes` lacks. Unless there are none, the result is invalid.
     pub missing_keystrokes: &'a mut Vec<DeltaId>,
+    /// Returns whether the search ends at a conflict of some sides, whose region is then not computed.
+    pub is_sufficient: &'a dyn Fn(&[DeltaId]) -> bool,
 }
 
 /// Lists the records of those of `merges` in which each side has another delta of `pair`. `merges_by_actor` is as in
@@ -281,14 +283,15 @@ pub(super) fn find_nearest_effects(
 
 impl OverlapFinder<'_> {
     /// Lists the overlaps that the rest of the file cannot change. `recorded_regions` are those of the
-    /// unresolved `merges`. Each overlap has the result of [`Self::widen_to_corrections`].
+    /// unresolved `merges`. Each overlap has the result of [`Self::widen_to_corrections`]. Returns `None` at the
+    /// first conflict that `is_sufficient`.
     pub fn find_overlaps(
         &mut self,
         recorded_regions: &[(&CheckedMerge, Range<u32>)],
         races: &[Race],
-    ) -> Vec<(Overlap, Option<Range<usize>>)> {
+    ) -> Option<Vec<(Overlap, Option<Range<usize>>)>> {
         let (mut recorded_regions, recorded_line) = self.find_recorded_regions(recorded_regions);
-        let (mut regions, unchecked_line) = self.find_unchecked_regions(recorded_line);
+        let (mut regions, unchecked_line) = self.find_unchecked_regions(recorded_line)?;
         let mut undecided_line = recorded_line.min(unchecked_line);
         let mut open_parts = Vec::from_iter(
             recorded_regions
@@ -342,14 +345,12 @@ impl OverlapFinder<'_> {
                 widened,
             )
         };
-        (regions.into_iter())
-            .take_while(|region| region.lines.end < undecided_line)
-            .map(convert_region)
-            .collect()
+        let decided = (regions.into_iter()).take_while(|region| region.lines.end < undecided_line);
+        Some(decided.map(convert_region).collect())
     }
 
     /// Examines the gaps before `end_line`. Also returns the first line that a region of the rest of the file may reach.
-    fn find_unchecked_regions(&mut self, end_line: usize) -> (Vec<Region>, usize) {
+    fn find_unchecked_regions(&mut self, end_line: usize) -> Option<(Vec<Region>, usize)> {
         let (mut regions, line_count) = (Vec::new(), self.lines.get_count());
         let gap_count = if self.is_complete {
             line_count + 1
@@ -360,8 +361,12 @@ impl OverlapFinder<'_> {
             let spans = self.edits.list_edits(&(line..line));
             if spans.len() > 1 {
                 let tips = self.edits.list_gap_tips(self.graph, line);
-                let sides = self.find_conflicting_tips(spans, line, &tips);
-                regions.extend(sides.map(|sides| Region::new(line..line, sides)));
+                if let Some(sides) = self.find_conflicting_tips(spans, line, &tips) {
+                    if self.missing_keystrokes.is_empty() && (self.is_sufficient)(&sides) {
+                        return None;
+                    }
+                    regions.push(Region::new(line..line, sides));
+                }
             }
         }
         self.add_mixed_lines(&mut regions, gap_count);
@@ -395,7 +400,7 @@ impl OverlapFinder<'_> {
             edits.retain(|&id| !has_common_descendant(self.graph, sides, &[id]));
             sides.extend(edits);
         }
-        (regions, undecided_line)
+        Some((regions, undecided_line))
     }
 
     /// Adds the conflicting mixed lines beside which `regions` has none of the first `gap_count` gaps,

@@ -1,5 +1,6 @@
 //! Lists the overlaps of files. A page reads only as much of a file's start as it needs.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
@@ -34,6 +35,46 @@ pub(in crate::query) struct FileOverlaps {
     pub overlaps: Vec<Overlap>,
     /// Whether the file has no others.
     pub is_complete: bool,
+    /// Whether a search for [`OverlapQuery::Existence`] has found one that `overlaps` lacks.
+    #[serde(skip)]
+    has_unlisted_overlap: bool,
+}
+
+impl FileOverlaps {
+    pub fn has_overlap(&self) -> bool {
+        self.has_unlisted_overlap || !self.overlaps.is_empty()
+    }
+}
+
+/// What a search for the overlaps of a file must return.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::query) enum OverlapQuery {
+    /// At least this many overlaps, or all.
+    First(usize),
+    /// Only [`FileOverlaps::has_overlap`]. The region of the first overlap can be most of the file, and this needs only its start.
+    Existence,
+}
+
+/// Lists splices and revivals of `file` in `clock`, which include the last of each actor. The latest to arrive come first.
+fn list_last_edits(index: &Index, file: &FileRecord, clock: Clock) -> Vec<DeltaId> {
+    let mut ids = Vec::<DeltaId>::new();
+    for &run in file.splice_runs.iter().rev() {
+        let run = &index.runs[run];
+        if ids.last().is_none_or(|id| id.actor != run.get_id().actor) {
+            ids.extend(index.get_last_included_id(run, clock));
+        }
+    }
+    ids
+}
+
+/// Returns whether one of `edits` descends from all `sides`.
+fn has_later_edit(graph: &Graph, sides: &[DeltaId], edits: &[DeltaId]) -> bool {
+    // The side of the newest actor excludes most edits without their clocks.
+    let newest = (sides.iter()).max_by_key(|side| graph.get_actor_number(side.actor));
+    edits.iter().any(|&edit| {
+        newest.is_none_or(|&side| graph.is_ancestor(side, edit))
+            && has_common_descendant(graph, sides, &[edit])
+    })
 }
 
 /// What a version has recorded about the conflicts of one file.
@@ -249,7 +290,7 @@ impl FileReader<'_> {
         Ok(pairs.into_iter().map(Race::from).collect())
     }
 
-    /// Finds at least `limit` overlaps, or all. They are invalid if it adds to `missing_keystrokes`.
+    /// Answers `query`. The result is invalid if it adds to `missing_keystrokes`.
     fn find_overlaps(
         &mut self,
         records @ ConflictRecords {
@@ -261,7 +302,7 @@ impl FileReader<'_> {
         }: &ConflictRecords,
         keystrokes: &Keystrokes,
         missing_keystrokes: &mut Vec<DeltaId>,
-        limit: usize,
+        query: OverlapQuery,
     ) -> Result<FileOverlaps> {
         let (index, clock, length) = (self.index, self.clock, self.get_length()?);
         let graph = &index.graph;
@@ -293,6 +334,16 @@ impl FileReader<'_> {
         let ranges = map_regions(&anchors, weave, (graph, clock), length)?;
         let recorded_regions = Vec::from_iter(region_merges.into_iter().zip(ranges));
         let resolved_ranges = map_regions(resolved_regions, weave, (graph, clock), length)?;
+        let limit = match query {
+            OverlapQuery::First(count) => count,
+            OverlapQuery::Existence => 1,
+        };
+        let last_edits =
+            LazyCell::new(|| list_last_edits(index, record.expect("the file has splices"), clock));
+        // Only an edit that descends from all sides of a region can clear it, and joining regions only adds sides.
+        let is_sufficient = &|sides: &[DeltaId]| {
+            query == OverlapQuery::Existence && !has_later_edit(graph, sides, &last_edits)
+        };
         let mut end = INITIAL_PREFIX_LENGTH
             .saturating_mul(limit.try_into().unwrap_or(u32::MAX))
             .max(1);
@@ -329,9 +380,16 @@ impl FileReader<'_> {
                 shared_counts: FxHashMap::default(),
                 keystrokes,
                 missing_keystrokes,
+                is_sufficient,
+            };
+            let Some(candidates) = finder.find_overlaps(&recorded_regions, &races) else {
+                return Ok(FileOverlaps {
+                    has_unlisted_overlap: true,
+                    ..FileOverlaps::default()
+                });
             };
             let mut overlaps = Vec::new();
-            for (overlap, widened) in finder.find_overlaps(&recorded_regions, &races) {
+            for (overlap, widened) in candidates {
                 // Restoring a line that one side has deleted is an edit beside the region.
                 let is_restored = widened.map(|widened| {
                     equals_side(
@@ -352,6 +410,7 @@ impl FileReader<'_> {
                 return Ok(FileOverlaps {
                     overlaps,
                     is_complete,
+                    has_unlisted_overlap: false,
                 });
             }
             end = end.saturating_mul(PREFIX_GROWTH_FACTOR);
@@ -371,12 +430,12 @@ impl<S: Source> Document<S> {
             })
     }
 
-    /// Finds at least `limit` overlaps, or all, of each of `states`, which are text files with splices.
+    /// Answers `query` for each of `states`, which are text files with splices.
     pub(in crate::query) fn find_overlaps(
         &mut self,
         states: &[FileState],
         clock: Clock,
-        limit: usize,
+        query: OverlapQuery,
     ) -> Result<Vec<FileOverlaps>> {
         let mut records = FxHashMap::default();
         for state in states {
@@ -399,7 +458,11 @@ impl<S: Source> Document<S> {
             for delta in resolutions {
                 let parents = (self.index.graph.get_parent_clock(delta))
                     .expect("the resolution was ingested");
-                let files = self.find_overlaps(std::slice::from_ref(state), parents, usize::MAX)?;
+                let files = self.find_overlaps(
+                    std::slice::from_ref(state),
+                    parents,
+                    OverlapQuery::First(usize::MAX),
+                )?;
                 let ranges = files
                     .into_iter()
                     .flat_map(|file| file.overlaps)
@@ -421,7 +484,7 @@ impl<S: Source> Document<S> {
             let outputs = self.map_text_files(pending_states.collect(), clock, |reader| {
                 let (records, mut missing_ids) = (&records[&reader.state.entry.file], Vec::new());
                 Ok((
-                    reader.find_overlaps(records, &keystrokes, &mut missing_ids, limit)?,
+                    reader.find_overlaps(records, &keystrokes, &mut missing_ids, query)?,
                     missing_ids,
                 ))
             })?;
