@@ -11,4 +11,4 @@
 - Cause: crates/cdg-worktree/src/setup.rs:126 records inside the hook. For each file, the origin search (record/origins.rs:180, origins/mod.rs:320) reads two versions of the previous thread, and each switch updates every changed file (crates/cdg-core/src/tree/mod.rs:120). Confirmed by stack samples.
 - Elsewhere: `git_stash_is_quadratic_in_files`, `revert_is_quadratic_in_files`.
 - Fix: None yet.
-- Test: the scenario, an expected failure
+- Test: the scenario, an expected failure. It stops the watcher first: that won the race to record the edits in 2 of 8 runs, so the hook waited without CPU time and the scenario passed.

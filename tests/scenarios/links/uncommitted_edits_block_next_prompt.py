@@ -9,10 +9,13 @@ committed first.
 # default = { duration_s = 80, failure = 'got .* s for 300 and .* s for 3000' }
 # ///
 
+import os
+import signal
+
 from support.case import IS_CONTROL, run_check, wait_until
 from support.conversations import Session
 from support.large_checkouts import CODEMOD, create_large_checkout
-from support.resource_usage import compare_cpu_times, measure_cpu_time
+from support.resource_usage import compare_cpu_times, list_worker_ids, measure_cpu_time
 
 
 def measure_prompt_hook(file_count):
@@ -25,15 +28,12 @@ def measure_prompt_hook(file_count):
     if IS_CONTROL:
         checkout.run_shell("git commit -qam codemod")
     first_thread = checkout.run_json("status")["thread"]
-
-    def start_conversation():
-        session = Session(checkout)
-        cpu_s = measure_cpu_time(lambda: session.submit_prompt("Run the tests"))
-        session.end_session()
-        # While the watcher is recording, a conversation shares the current thread.
-        return checkout.run_json("status")["thread"] != first_thread and [cpu_s]
-
-    [cpu_s] = wait_until(start_conversation, interval_s=1)
+    # A watcher races the hook to record the edits, and the hook would wait without using CPU time.
+    for process_id in list_worker_ids("watch"):
+        os.kill(process_id, signal.SIGTERM)
+    assert wait_until(lambda: not list_worker_ids("watch"), 120), "a watcher is still running"
+    cpu_s = measure_cpu_time(lambda: Session(checkout).submit_prompt("Run the tests"))
+    assert checkout.run_json("status")["thread"] != first_thread, "the hook has started no thread"
     return cpu_s
 
 
