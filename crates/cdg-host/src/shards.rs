@@ -41,9 +41,9 @@ pub(crate) enum Completion {
         id: u64,
         project: String,
     },
-    /// Answer that request, because the uploads that were not checked for its fingerprint are applied.
-    UncheckedUploads { connection: ConnectionId, id: u64 },
-    /// Answer request `id`, for the shard's oldest pending deletion of a thread.
+    /// Answer request `id`. This empty write was proposed after the write of that request was applied.
+    Barrier { connection: ConnectionId, id: u64 },
+    /// End the shard's oldest pending deletion of a thread, which request `id` has written.
     Deletion { connection: ConnectionId, id: u64 },
     /// End a write of the sweeper: the change of a policy by `request`, or the shard's oldest pending deletion.
     Retention {

@@ -61,6 +61,7 @@ impl DisplacedShard {
         let committed_count = self.payloads.len() - self.uncommitted_count;
         for (index, payload) in self.payloads.iter().enumerate() {
             // The command of an uncommitted deletion may have failed, and its thread may be in use.
+            // A quorum stores a commit index that covers a deletion before the host acknowledges it.
             if index < committed_count || !has_thread_deletion(self.id, payload)? {
                 store.apply_payload(self.id, payload, true)?;
             }

@@ -60,7 +60,7 @@ impl Host {
         for write in writes {
             context.admission.pending_bytes -= write.byte_count;
             if let Completion::Fingerprint { connection, id, .. }
-            | Completion::UncheckedUploads { connection, id }
+            | Completion::Barrier { connection, id }
             | Completion::Deletion { connection, id }
             | Completion::Retention {
                 request: Some((connection, id)),
@@ -116,10 +116,11 @@ impl Host {
                     project,
                 } => {
                     self.shard_host.invalidate_fingerprints(shard, &project);
-                    let completion = Completion::UncheckedUploads { connection, id };
+                    // The answer follows the uploads that were not checked for the fingerprint.
+                    let completion = Completion::Barrier { connection, id };
                     context.propose_batch(shard, WriteBatch::default(), completion);
                 }
-                Completion::UncheckedUploads { connection, id } => {
+                Completion::Barrier { connection, id } => {
                     context.answer_request(connection, id, Ok(Response::Done))
                 }
                 Completion::Retention {
@@ -136,7 +137,10 @@ impl Host {
                 }
                 Completion::Deletion { connection, id } => {
                     self.shard_host.commit_deletion(shard);
-                    context.answer_request(connection, id, Ok(Response::Done));
+                    // Replicas store their commit index only with a later entry, and a displaced
+                    // shard drops the deletions after that index.
+                    let completion = Completion::Barrier { connection, id };
+                    context.propose_batch(shard, WriteBatch::default(), completion);
                 }
             }
             self.dispatch_events();
