@@ -329,7 +329,9 @@ impl FingerprintSet {
         shard: ShardId,
         project: &str,
     ) -> Result<BTreeSet<TextHash>, ReadError> {
-        let (fingerprints, _) = read_fingerprints(reader, shard, project, false)?;
+        let (mut fingerprints, _) = read_fingerprints(reader, shard, project, false)?;
+        // A later redaction of a short text leaves the record of its removal unchanged.
+        fingerprints.retain(|stored| FINGERPRINT_TEXT_BYTES.contains(&stored.byte_count));
         let [removed, others] = [true, false].map(|is_removed| {
             let selected =
                 (fingerprints.iter()).filter(|stored| (stored.expiry_ms == 0) == is_removed);
@@ -542,21 +544,21 @@ impl FingerprintChange {
             is_active,
             user,
         } = self;
-        let prefix = text
-            .as_bytes()
-            .first_chunk()
-            .filter(|_| FINGERPRINT_TEXT_BYTES.contains(&text.len()));
-        let prefix = prefix.ok_or_else(|| {
-            Refusal::Invalid(format!(
-                "the text has {} bytes, outside {FINGERPRINT_TEXT_BYTES:?}",
-                text.len()
-            ))
-        })?;
-        let prefix_code = match text.len() <= MAX_PREFIX_CODED_BYTES {
-            true => compute_prefix_code(*prefix),
-            false => list_rolling_codes(text.as_bytes(), text.len())
-                .next()
-                .expect("the text is one window"),
+        let prefix_code = match text.as_bytes().first_chunk() {
+            // A short text has no fingerprint, but the record of a removal ends its running searches.
+            None if !is_active => 0,
+            Some(prefix) if text.len() <= MAX_PREFIX_CODED_BYTES => compute_prefix_code(*prefix),
+            Some(_) if FINGERPRINT_TEXT_BYTES.contains(&text.len()) => {
+                list_rolling_codes(text.as_bytes(), text.len())
+                    .next()
+                    .expect("the text is one window")
+            }
+            _ => {
+                return Err(Refusal::Invalid(format!(
+                    "the text has {} bytes, outside {FINGERPRINT_TEXT_BYTES:?}",
+                    text.len()
+                )));
+            }
         };
         let hash = compute_text_hash(&cluster.id, text.as_bytes());
         let (stored, used_ids) = read_fingerprints(reader, shard, &project, true)?;

@@ -2,15 +2,19 @@
 
 A user redacts a short word by mistake, interrupts the command, and allows the word. The scan
 workers are paused meanwhile, which stands for a large project. In the control the word has 8 bytes.
+
+repeated: the word was already allowed before the search. A last redaction must still erase it.
 """
 
 # /// cases
-# default = { duration_s = 20, failure = 'got .Use \*{7}' }
+# default = { duration_s = 20 }
+# repeated = { duration_s = 20 }
 # ///
 
 import contextlib
 import os
 import signal
+import sys
 import threading
 import time
 from pathlib import Path
@@ -41,6 +45,8 @@ def compute_results():
         cluster.write_messages(f"shop/{index}", ["hello"])
     cluster.write_messages("shop/own", [TEXT], "store")
     arguments = ["redact", "--store", ROOT / "store", "--text", TEXT]
+    if "repeated" in sys.argv:
+        cluster.run_command(*arguments, "--allow")
     threading.Thread(target=pause_scan_workers, args=(stop_event,)).start()
     command = cluster.start_command(*arguments)
     time.sleep(3)
@@ -51,7 +57,12 @@ def compute_results():
     cluster.write_messages(OLDEST_THREAD, [f"Use {TEXT}"], "teammate")
     stop_event.set()
     time.sleep(8)
-    return f"Use {TEXT}", cluster.read_messages(OLDEST_THREAD)[-1]
+    expected, actual = [f"Use {TEXT}"], cluster.read_messages(OLDEST_THREAD)[-1:]
+    if "repeated" in sys.argv:
+        cluster.run_command(*arguments, check=False)  # It reports that it sets no fingerprint.
+        expected.append(f"Use {'*' * len(TEXT)}")
+        actual.append(cluster.read_messages(OLDEST_THREAD)[-1])
+    return expected, actual
 
 
 run_comparison(compute_results)

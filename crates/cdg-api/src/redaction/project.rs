@@ -333,9 +333,19 @@ impl Redactor<'_> {
     pub(super) fn remove_fingerprints(&self, project: &str, text: &str) -> Result<()> {
         // Release 0.3.1 gives a text of up to 256 KiB one fingerprint.
         let mut texts = BTreeSet::from_iter(list_parts(text).into_iter().chain(list_forms(text)));
-        texts.retain(|text| FINGERPRINT_TEXT_BYTES.contains(&text.len()));
+        texts.retain(|text| text.len() <= *FINGERPRINT_TEXT_BYTES.end());
         for text in texts {
-            (self.connect_client()?).set_fingerprint(project, &text, false)?;
+            // A short text has no fingerprint, so its removal only ends the searches on the nodes.
+            let is_short = text.len() < *FINGERPRINT_TEXT_BYTES.start();
+            if is_short && self.request.server.is_none() {
+                continue;
+            }
+            match (self.connect_client()?).set_fingerprint(project, &text, false) {
+                Err(SyncError::Invalid(_)) if is_short => (self.notify)(
+                    "Nodes of release 0.4 or earlier continue an interrupted search for the text until it ends",
+                ),
+                result => result?,
+            }
         }
         (self.notify)("Later uploads may contain the text");
         Ok(())

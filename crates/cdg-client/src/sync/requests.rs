@@ -161,7 +161,7 @@ impl RequestClient {
     }
 
     /// Makes the cluster redact `text` in the project's uploads for 90 days, or stops that. Its size
-    /// must be within [`cdg_wire::FINGERPRINT_TEXT_BYTES`].
+    /// must be within [`cdg_wire::FINGERPRINT_TEXT_BYTES`]. Without `is_active` it may be shorter, which ends its searches.
     pub fn set_fingerprint(
         &mut self,
         project: &str,

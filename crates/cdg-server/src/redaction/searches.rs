@@ -55,8 +55,8 @@ struct ShardReports {
     /// The `after` of the next page of threads, if there is one.
     next_page: Option<String>,
     skipped_threads: BTreeSet<String>,
-    /// See [`SearchTask::is_cancelled_by_removal`].
-    is_cancelled_by_removal: bool,
+    /// See [`SearchTask::start_revision`].
+    start_revision: u64,
     /// The number of earlier reports, which the client has received.
     dropped_count: usize,
     reports: VecDeque<ThreadReport>,
@@ -187,8 +187,7 @@ impl Searches {
                 remaining_count: 1,
             });
         }
-        let is_cancelled_by_removal =
-            !poll.search.is_dry_run && !self.is_text_allowed(poll.search.clone(), shard).await?;
+        let start_revision = self.read_revision(poll.search.clone(), shard).await?;
         let state = self.start_search(key)?;
         let page = self.read_page(project, shard, String::new()).await?;
         let state = &mut *state.lock();
@@ -198,7 +197,7 @@ impl Searches {
                 queued_count: 0,
                 next_page: None,
                 skipped_threads: poll.skipped_threads.clone(),
-                is_cancelled_by_removal,
+                start_revision,
                 dropped_count: 0,
                 reports: VecDeque::new(),
             });
@@ -207,13 +206,13 @@ impl Searches {
         Ok(state.answer_poll(&poll).expect("the shard was added"))
     }
 
-    async fn is_text_allowed(&self, search: Search, shard: ShardId) -> Result<bool, Refusal> {
+    async fn read_revision(&self, search: Search, shard: ShardId) -> Result<u64, Refusal> {
         let cluster = self.context.config.get_cluster_id().0;
         let state = self.context.inbox.read_shard(shard, move |reader| {
             let key = (search.project.as_str(), search.text.as_str());
             FingerprintState::read(reader, shard, key, &cluster, get_unix_ms())
         });
-        Ok(state.await?.is_removed)
+        Ok(state.await?.revision)
     }
 
     async fn read_page(
@@ -293,10 +292,10 @@ impl Searches {
             }
             let start_time_ms = state.lock().start_time_ms;
             let min_write_time_ms = state.lock().min_write_time_ms;
-            let is_cancelled_by_removal = (state.lock().shards.get(&shard))
-                .is_none_or(|reports| reports.is_cancelled_by_removal);
+            let start_revision =
+                (state.lock().shards.get(&shard)).map_or(0, |reports| reports.start_revision);
             let task = SearchTask {
-                is_cancelled_by_removal,
+                start_revision: (!key.0.is_dry_run).then_some(start_revision),
                 start_time_ms,
                 min_write_time_ms,
                 search: key.0.clone(),

@@ -140,9 +140,9 @@ pub(super) struct SearchTask {
     pub start_time_ms: u64,
     /// The start time that the client would give a later leader.
     pub min_write_time_ms: u64,
-    /// Whether a removed fingerprint of the text ends the search. A removal that precedes the search does not.
-    #[serde(default)]
-    pub is_cancelled_by_removal: bool,
+    /// The revision of the text's fingerprints when the search started in the shard. A later removal ends the search.
+    /// It is `None` for a dry run.
+    pub start_revision: Option<u64>,
     pub blob_ranges: BTreeSet<BlobRange>,
 }
 

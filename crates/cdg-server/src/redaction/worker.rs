@@ -192,12 +192,14 @@ impl Worker {
         if let Some(requested) = &task.search {
             let mut found = document.search_text_except(&requested.search.text, clean_blobs)?;
             document.add_shared_ranges(&requested.blob_ranges, &mut found)?;
-            if requested.is_cancelled_by_removal && !found.redaction.is_empty() {
+            if let Some(start_revision) = requested.start_revision
+                && !found.redaction.is_empty()
+            {
                 let state = self.read_shard(&task.thread, |reader, shard, thread| {
                     let key = (thread.get_project(), requested.search.text.as_str());
                     FingerprintState::read(reader, shard, key, &cluster, get_unix_ms())
                 })?;
-                if state.is_removed {
+                if state.is_removed && state.revision != start_revision {
                     (found, matches.has_allowed_text) = (Occurrences::default(), true);
                 }
             }
