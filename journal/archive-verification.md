@@ -37,6 +37,7 @@ After a forced recovery a replica sends digests of everything, which the host ca
 follows `Opened`, and a client with duplicates sends its backfills first. A client of 0.4 refills only if it has no duplicates.
 
 The list is only in the leader's memory. A stored one would outlive the repair of a wrong `archive.toml`. A new leader learns it from its next inventory, which a failed read starts.
+A listing cannot show damage, so the shard stores [a mark for each damaged object](bugs/failover_forgets_damaged_object.md), which each inventory verifies.
 
 ## Deleting a thread with a lost object
 
@@ -45,5 +46,5 @@ Replicas prune deleted threads. Keeping their copies would weaken every deletion
 ## What remains
 
 - A leader that has not yet noticed a loss [accepts the deletion](bugs/unnoticed_object_loss_allows_deletion.md).
-- An entry that no single replica has whole [stays lost](bugs/lost_entry_of_two_replicas_stays_lost.md), and blocks the download of later ones.
+- The replicas that [restore one entry together](bugs/lost_entry_of_two_replicas_stays_lost.md) must sync with the same leader.
 - Of a backup with more than 256 MiB of objects, a run verifies only a part.

@@ -1,13 +1,12 @@
 # A lost archived entry that no single replica has whole is not restored
-- Status: open
+- Status: fixed
 - Kind: data loss
-- Known issue: The bucket loses an object that no backup has, and no single replica has all deltas of one of its log entries. Several replicas cannot restore it together, and the thread stays unreadable on the cluster
-- Advice: Keep backups, and keep the stores of those replicas
 - Scripts: `lost_entry_of_two_replicas_stays_lost`
 - Finder: the model that added [refills](../archive-verification.md#refills), by reading; another reproduced it
 - Trigger: After a restore, one replica uploads two writers' messages as one entry. The entry is archived, the object is lost, and that replica is gone. Each writer still has its own message.
 - Symptom: The syncs of both writers and of a new replica fail with "object storage is unavailable".
 - Expected: The two halves restore the entry.
 - Cause: `Refill::write_entry` (crates/cdg-host/src/archive/refill.rs) accepts only all deltas of an entry at once, because its digest covers them together.
-- Fix: None yet.
-- Test: the scenario, an expected failure
+- Fix: The leader keeps offered parts in memory, up to 128 MiB, and writes the entry once they cover it and match its digest. Without a matching digest only the parts of uploaders and administrators count, and each names its own restorer. After a failover the replicas must sync again, which offers their parts again.
+- Rejected: Dividing the entry, as for a missing transcript. No digest covers a part, and the remainder would need a new format for a slice of an archived chunk.
+- Test: the scenario, and `parts_refill_an_entry_only_with_its_digest_or_from_trusted_users`

@@ -5,7 +5,7 @@ uploads them as one entry, which the bucket then loses. Only with --control does
 """
 
 # /// cases
-# default = { duration_s = 30, failure = "got .*storage is unavailable: object .* not found" }
+# default = { duration_s = 30 }
 # ///
 
 from support.case import IS_CONTROL, ROOT, run_comparison, wait_until

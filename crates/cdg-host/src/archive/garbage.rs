@@ -12,9 +12,12 @@
 //! time = version milliseconds:u64
 //! ```
 //!
+//! A mark with the time `u64::MAX` never expires. It is a *damage mark*: a leader has found the object damaged, although
+//! the bucket may list it with its size. Each inventory verifies that again, and deletes the mark of an intact object.
+//!
 //! Release 0.4 stores a Unix time without a version. Each release replaces the other's marks, which restarts the delay.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_wire::{ShardId, ThreadName};
 
@@ -25,6 +28,7 @@ use crate::store::{ReadError, ShardReader, WriteBatch};
 
 const FORMAT_VERSION: u8 = 2;
 const CLOCK_KEY: &[u8] = GARBAGE_BOUNDS.0;
+const DAMAGE_MARK_MS: u64 = u64::MAX;
 
 /// The result of comparing the bucket with one shard.
 #[derive(Default)]
@@ -61,6 +65,45 @@ fn parse_time(value: &[u8]) -> Option<u64> {
     Some(u64::from_le_bytes(bytes.try_into().ok()?))
 }
 
+pub fn write_damage_mark(batch: &mut WriteBatch, name: ObjectName) {
+    batch.put(build_mark_key(name), encode_time(DAMAGE_MARK_MS));
+}
+
+pub fn delete_damage_mark(batch: &mut WriteBatch, name: ObjectName) {
+    batch.delete(build_mark_key(name));
+}
+
+pub(super) fn has_damage_mark(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+    name: ObjectName,
+) -> Result<bool, ReadError> {
+    let value = reader.get(shard, &build_mark_key(name))?;
+    Ok(value.as_deref().and_then(parse_time) == Some(DAMAGE_MARK_MS))
+}
+
+/// Lists the objects of `shard` that have a damage mark, each with its pointer unless that is erased.
+pub fn list_damage_marks(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+) -> Result<BTreeMap<ObjectName, Option<ObjectPointer>>, ReadError> {
+    let (mut marks, (start, end)) = (BTreeMap::new(), GARBAGE_BOUNDS);
+    reader.scan(shard, start, end, &mut |key, value| {
+        if let Some((name, DAMAGE_MARK_MS)) = parse_mark(key, &value) {
+            marks.insert(name, None);
+        }
+        true
+    })?;
+    if !marks.is_empty() {
+        visit_pointers(reader, shard, |_, pointer| {
+            if let Some(entry) = marks.get_mut(&pointer.name) {
+                *entry = Some(pointer);
+            }
+        })?;
+    }
+    Ok(marks)
+}
+
 impl GarbagePlan {
     /// The caller has led `shard` in `term` since before it listed `names`, and is storing no object of it.
     /// `elapsed_ms` is the monotonic time since it read the last plan that it has applied in `term`, or 0.
@@ -94,7 +137,12 @@ impl GarbagePlan {
         }
         let (start, end) = ([CLOCK_KEY, &[0]].concat(), GARBAGE_BOUNDS.1);
         reader.scan(shard, &start, end, &mut |key, value| {
-            match parse_mark(key, &value).filter(|(name, _)| names.remove(name)) {
+            let mark = parse_mark(key, &value);
+            // If that object has lost its pointer, an ordinary mark replaces this one below.
+            if let Some((_, DAMAGE_MARK_MS)) = mark {
+                return true;
+            }
+            match mark.filter(|(name, _)| names.remove(name)) {
                 Some((name, mark_ms)) if mark_ms.saturating_add(delay_ms) <= now_ms => {
                     plan.expired_names.push(name)
                 }
@@ -165,6 +213,35 @@ mod tests {
         );
         apply_plan(shards, &[], 0);
         assert_eq!(shards.get_byte_count(), 0);
+    }
+
+    #[test]
+    fn a_damage_mark_stays_until_its_object_has_no_pointer() {
+        let name = ObjectName {
+            term: TERM,
+            id: [1; 16],
+        };
+        let pointer = ObjectPointer {
+            name,
+            key: [0; 32],
+            byte_count: 7,
+            range: LogRange::default(),
+        };
+        let key = build_pointer_key(&"p/t".parse().unwrap(), pointer.get_number());
+        let [mut addition, mut removal] = [WriteBatch::default(), WriteBatch::default()];
+        addition.put(key.clone(), pointer.encode());
+        write_damage_mark(&mut addition, name);
+        removal.delete(key);
+        let shards = &mut MemoryShards::default();
+
+        shards.apply(0, &addition);
+        assert_eq!(apply_plan(shards, &[name], 1000).expired_names, []);
+        assert!(list_damage_marks(shards, 0).unwrap() == [(name, Some(pointer))].into());
+        shards.apply(0, &removal);
+        assert_eq!(apply_plan(shards, &[name], 1000).expired_names, []);
+        assert!(!has_damage_mark(shards, 0, name).unwrap());
+        assert_eq!(apply_plan(shards, &[name], 99).expired_names, []);
+        assert_eq!(apply_plan(shards, &[name], 1).expired_names, [name]);
     }
 
     #[test]

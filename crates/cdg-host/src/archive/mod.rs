@@ -16,6 +16,7 @@ pub(crate) mod reads;
 pub(crate) mod recall;
 pub(crate) mod recall_budget;
 pub(crate) mod refill;
+mod refill_parts;
 
 pub(crate) use self::candidates::write_pointer;
 pub use self::candidates::{Candidate, IdlePage, IdleThread, SourceRange, StoredObject};
@@ -23,3 +24,4 @@ pub use self::pointer::{LogRange, ObjectId, ObjectName, ObjectPointer};
 pub use self::reads::{has_objects, is_archived_range, is_pointer_key, visit_pointers};
 pub use self::recall_budget::RecallBudget;
 pub use self::refill::LostObjects;
+pub(crate) use self::refill_parts::RefillParts;

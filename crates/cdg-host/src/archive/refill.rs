@@ -1,11 +1,12 @@
 //! A replica *refills* the entries of an object that the bucket has lost. The host lists them like entries that lack
-//! their transcripts, and gets all of their deltas in the same frame.
+//! their transcripts, and gets the deltas that the replica has of them in the same frame.
 //!
 //! ```text
 //! digest record = version hash    the `RunDigest` of an archived entry; release 0.4 has written none
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::{Chunk, DecodeError, Run};
@@ -18,8 +19,10 @@ use cdg_wire::{
 use rustc_hash::FxHashMap;
 
 use super::actor_order::decode_order;
+use super::garbage::has_damage_mark;
 use super::pointer::{ObjectId, ObjectPointer, find_object_number};
 use super::reads::list_pointers;
+use super::refill_parts::{CombinedParts, RefillPart, RefillParts, combine_parts};
 use crate::backfill::is_uploader;
 use crate::duplicates::MAX_DIGEST_BYTES;
 use crate::entry::Entry;
@@ -83,7 +86,13 @@ pub(crate) fn check_lost_objects(
     log: &mut LogReader<'_>,
     lost_ids: &BTreeSet<ObjectId>,
 ) -> Result<(), Refusal> {
-    match list_lost_pointers(log, lost_ids)?.len() {
+    let mut lost_count = 0;
+    for ObjectPointer { name, .. } in list_pointers(log.reader, log.shard, &log.name)? {
+        // A new leader has no `lost_ids` before its first inventory.
+        let is_lost = lost_ids.contains(&name.id) || has_damage_mark(log.reader, log.shard, name)?;
+        lost_count += usize::from(is_lost);
+    }
+    match lost_count {
         0 => Ok(()),
         count => Err(Refusal::Invalid(format!(
             "the bucket has lost {count} of the objects of thread {}, so a replica may have the only copy, \
@@ -110,22 +119,23 @@ fn list_lost_pointers(
 pub(crate) struct Refill {
     pub lost_ids: BTreeSet<ObjectId>,
     pub reader_version: Version,
+    pub parts: Arc<RefillParts>,
 }
 
 impl Refill {
-    /// Stores the `offered` runs as the chunk of `entry`. Returns the new entry, or `None` if it is unchanged.
+    /// Stores the `offered` runs, with earlier offers, as the chunk of `entry` if they cover it. Returns the new entry, or `None` if it is unchanged.
     pub fn write_entry(
         &self,
         log: &mut LogReader<'_>,
         writer: &mut LogWriter,
         entry: Entry,
-        mut offered: Vec<Run>,
+        offered: Vec<Run>,
         identity: &Identity,
     ) -> Result<Option<Entry>, Refusal> {
         let mut pointers = list_lost_pointers(log, &self.lost_ids)?.into_iter();
         let pointer =
             pointers.find(|pointer| Some(pointer.get_number()) == find_object_number(&entry));
-        let Some(pointer) = pointer.filter(|_| has_same_deltas(&entry.ranges, &offered)) else {
+        let Some(pointer) = pointer else {
             return Ok(None);
         };
         let [digest, order] = [ThreadKey::Digest, ThreadKey::ActorOrder].map(|kind| {
@@ -136,27 +146,37 @@ impl Refill {
         let is_match = |runs: &[Run]| {
             digest.is_some() && digest == encode_digest(&entry.ranges, runs.to_vec())
         };
-        // The digest covers the text with the redactions that preceded the object.
-        let mut is_verified = is_match(&offered);
-        log.redact_runs(&mut offered)?;
-        is_verified = is_verified || is_match(&offered);
-
         let mut records = entry.uploaders.list_records(&entry.ranges);
+        // The authors are only claims of the offered runs.
+        let is_trusted = identity.has_role(log.name.get_project(), AccessRole::Admin)
+            || (offered.iter()).all(|run| is_uploader(run, &records, &identity.user));
+        let key = (log.shard, pointer.name.id, entry.end.offset);
+        let part = RefillPart::new(key, identity.user.clone(), is_trusted, offered);
+        let mut parts = self.parts.add_part(part);
+        let Some(mut combined) = combine_parts(&entry.ranges, &parts) else {
+            return Ok(None);
+        };
+        // The digest covers the text with the redactions that preceded the object.
+        let mut is_verified = is_match(&combined.runs);
+        log.redact_runs(&mut combined.runs)?;
+        is_verified = is_verified || is_match(&combined.runs);
+
         if !is_verified {
+            parts.retain(|part| part.is_trusted);
+            let Some(trusted) = combine_parts(&entry.ranges, &parts) else {
+                return Ok(None);
+            };
+            combined = trusted;
+            log.redact_runs(&mut combined.runs)?;
             let redactions = log.read_all_redacted_ranges()?;
             let is_redacted = |run| !select_ranges(&redactions, run).is_empty();
-            // The authors are only claims of the offered runs.
-            let is_trusted = identity.has_role(log.name.get_project(), AccessRole::Admin)
-                || (offered.iter()).all(|run| is_uploader(run, &records, &identity.user));
-            if !is_trusted || (digest.is_some() && !offered.iter().any(is_redacted)) {
+            if digest.is_some() && !combined.runs.iter().any(is_redacted) {
                 return Ok(None);
             }
-            for (_, record) in &mut records {
-                record.restored_by = Some(identity.user.clone());
-            }
+            records = add_restorers(records, &combined);
         }
         let spans = order.map(|record| decode_order(&entry.ranges, &record));
-        let Ok(runs) = order_runs(offered, &entry.ranges, spans.transpose()?) else {
+        let Ok(runs) = order_runs(combined.runs, &entry.ranges, spans.transpose()?) else {
             return Ok(None);
         };
         let (chunk, summary) = (
@@ -185,15 +205,29 @@ impl Refill {
         delete_entry_records(&mut batch, &log.name, &entry);
         write_entry_records(&mut batch, &log.name, &entry);
         writer.write_entry(entry.clone(), batch);
+        self.parts.remove_entry(key);
         Ok(Some(entry))
     }
 }
 
-/// Returns whether `runs` have exactly the deltas `ranges`, each actor's in order.
-fn has_same_deltas(ranges: &[DeltaRange], runs: &[Run]) -> bool {
-    RunSummary::from_runs(runs).is_ok_and(|summary| {
-        BTreeSet::from_iter(summary.ranges) == BTreeSet::from_iter(ranges.iter().copied())
-    })
+/// Divides `records` by the runs of `combined`, and names the user who has offered each as its restorer.
+fn add_restorers(
+    mut records: Vec<(DeltaRange, UploaderRecord)>,
+    combined: &CombinedParts,
+) -> Vec<(DeltaRange, UploaderRecord)> {
+    records.sort_unstable_by_key(|(range, _)| *range);
+    let mut divided = Vec::new();
+    for (run, user) in combined.runs.iter().zip(&combined.users) {
+        let range = DeltaRange::from(&run.header);
+        let index = records
+            .partition_point(|(other, _)| (other.actor, other.end) <= (range.actor, range.start));
+        divided.extend(records[index..].iter().map_while(|(other, record)| {
+            let mut record = record.clone();
+            record.restored_by = Some(user.clone());
+            Some((range.intersect(other)?, record))
+        }));
+    }
+    divided
 }
 
 /// Puts `runs`, which have the deltas `ranges`, in the order of `spans`, or else in any causal order.

@@ -147,8 +147,10 @@ impl Host {
             return;
         }
         let lost_ids = match &request {
-            Request::DeleteThread { thread } => self.shard_host.list_lost_objects(shard, thread),
-            _ => Default::default(),
+            Request::DeleteThread { thread } => {
+                Some(self.shard_host.list_lost_objects(shard, thread))
+            }
+            _ => None,
         };
         let context = &self.context;
         let identity = context.connections[&connection].identity.clone();
@@ -172,7 +174,9 @@ impl Host {
                     }))
                 }
                 Request::DeleteThread { thread } | Request::ForceDeleteThread { thread } => {
-                    check_lost_objects(&mut LogReader::new(reader, shard, &thread), &lost_ids)?;
+                    if let Some(lost_ids) = &lost_ids {
+                        check_lost_objects(&mut LogReader::new(reader, shard, &thread), lost_ids)?;
+                    }
                     prepare_deletion(
                         reader,
                         shard,

@@ -20,6 +20,9 @@ impl ShardHost {
         if !context.shards[shard].is_leader {
             return;
         }
+        let lost_ids = BTreeSet::from_iter(objects.values().flatten());
+        self.refill_parts
+            .retain_objects(shard, |id| lost_ids.contains(id));
         let mut names = BTreeSet::from_iter(objects.keys().cloned());
         let previous = self.lost_objects.insert(shard, objects).unwrap_or_default();
         names.extend(previous.into_keys());

@@ -70,6 +70,7 @@ impl ShardHost {
         let refill = Refill {
             lost_ids: self.list_lost_objects(thread.shard, &thread.name),
             reader_version: thread.reader_version,
+            parts: self.refill_parts.clone(),
         };
         let (class, item) = (chunk.get_job_class(), chunk.get_item());
         self.start_rewrite(

@@ -179,6 +179,7 @@ impl ShardHost {
     pub fn unload_shard(&mut self, context: &mut Context, shard: ShardId) {
         self.deleted_threads.remove(&shard);
         self.lost_objects.remove(&shard);
+        self.refill_parts.retain_objects(shard, |_| false);
         let refusal = context.shards[shard].create_redirect();
         for thread in self.threads.list_ids(shard) {
             self.unload_thread(context, thread, &refusal);

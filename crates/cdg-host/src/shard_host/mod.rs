@@ -48,7 +48,7 @@ pub(crate) use self::thread_table::ThreadTable;
 use self::upload_state::StepEvent;
 pub(crate) use self::upload_state::UploadStep;
 use self::validations::RemoteValidations;
-use crate::archive::{LostObjects, RecallBudget};
+use crate::archive::{LostObjects, RecallBudget, RefillParts};
 use crate::context::Context;
 use crate::jobs::JobClass;
 use crate::log_reader::LogReader;
@@ -65,6 +65,7 @@ pub(crate) struct ShardHost {
     deleted_threads: BTreeMap<ShardId, VecDeque<ThreadName>>,
     /// For the shards that this node leads.
     lost_objects: BTreeMap<ShardId, LostObjects>,
+    refill_parts: Arc<RefillParts>,
     /// The threads with unanswered offers.
     negotiating_threads: BTreeSet<ThreadId>,
     /// The threads that may have unfinished uploads in pieces.

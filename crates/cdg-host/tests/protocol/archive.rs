@@ -10,7 +10,8 @@ use cdg_host::archive::{
 use cdg_host::count_unfinished_redactions;
 use cdg_sync::SyncError;
 use cdg_wire::{
-    ClientFrame, Refusal, Request, Response, ShardId, Upload, Version, get_thread_shard,
+    ClientFrame, OpenRequest, Refusal, Request, Response, ShardId, Upload, Version,
+    get_thread_shard,
 };
 use rand::prelude::*;
 
@@ -392,6 +393,57 @@ fn refill_is_verified_and_redacted() {
     assert!(list_pointers(&world).is_empty());
     assert_eq!(world.list_stored_runs()[0].body.get_text(), "key=***");
     world.assert_convergence();
+}
+
+#[test]
+fn parts_refill_an_entry_only_with_its_digest_or_from_trusted_users() {
+    for has_digest in [true, false] {
+        let mut world = World::new();
+        let (author, mut writer) = (world.add_replica(), Writer::new(1));
+        let runs = ["first", "other", "third"].map(|text| writer.write_message(text));
+        for run in &runs {
+            world.save_run(author, run.clone());
+        }
+        world.sync_replica(author).unwrap();
+        assert_eq!(world.list_host_chunks().len(), 1);
+        world.cut_connections();
+        world.advance_time(200);
+        let expected = world.list_host_runs();
+        let mut object = store_object(&mut world, 0..u64::MAX).unwrap();
+        let offset = object.pointer.range.end_offset - 1;
+        (object.entry_records.operations).retain(|operation| {
+            has_digest || operation.get_fields().1.iter().nth_back(8) != Some(&b'm')
+        });
+        assert!(commit_object(&mut world, object));
+        lose_objects(&mut world);
+        // Returns whether the entry is restored.
+        let mut offer_runs = |token, runs: &[Run]| {
+            let mut connection = world.connect_raw(token);
+            let open = ClientFrame::Open(OpenRequest::new(parse_name(THREAD)).into());
+            world.send_frame(&mut connection, open);
+            world.advance_time(100);
+            let upload = Upload::Chunk(Chunk::encode(runs));
+            world.send_frame(
+                &mut connection,
+                ClientFrame::TranscriptBackfill { offset, upload },
+            );
+            world.advance_time(100);
+            list_pointers(&world).is_empty()
+        };
+        let forgery = [Run {
+            body: RunBody::from_text("wrong".to_owned()),
+            ..runs[2].clone()
+        }];
+
+        assert!(!offer_runs("mallory:write", &forgery));
+        assert!(!offer_runs("root:admin", &runs[..2]));
+        assert_eq!(offer_runs("other:write", &runs[1..]), has_digest);
+        assert_eq!(offer_runs("mallory:write", &forgery), has_digest);
+        assert!(offer_runs("second:admin", &runs[2..]));
+        assert!(world.list_host_runs() == expected);
+        world.add_replica();
+        world.assert_convergence();
+    }
 }
 
 #[test]

@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use cdg_host::archive::garbage::GarbagePlan;
+use cdg_host::archive::garbage::{
+    GarbagePlan, delete_damage_mark, list_damage_marks, write_damage_mark,
+};
 use cdg_host::archive::{ObjectName, ObjectPointer};
+use cdg_host::store::WriteBatch;
 use cdg_node::ShardRequest;
 use cdg_wire::{ShardId, ThreadName};
 
-use super::format::{decrypt_segment, get_segment_range, get_stored_bytes};
+use super::format::{decrypt_segment, get_segment_count, get_segment_range, get_stored_bytes};
 use super::pass_error::PassError;
 use super::pass_state::{Pass, get_archive_term};
 use super::service::FailedReads;
@@ -23,6 +26,9 @@ const MAX_LIFETIME: Duration = Duration::from_secs(600);
 const HEALTH_DELAY: Duration = Duration::from_secs(3);
 /// For one shard and inventory.
 const MAX_LOGGED_MISSING_COUNT: usize = 10;
+
+/// See [`list_damage_marks`].
+type DamageMarks = BTreeMap<ObjectName, Option<ObjectPointer>>;
 
 pub(super) struct Inventory {
     shards: Vec<ShardInventory>,
@@ -76,12 +82,21 @@ impl Pass<'_> {
             let Some(term) = self.get_term(shard).await else {
                 continue;
             };
-            let sizes = self.list_intact_objects(shard, &mut suspects).await?;
-            let result = self.read_plan(shard, term, sizes).await;
+            let marks =
+                (self.inbox).read_shard(shard, move |reader| list_damage_marks(reader, shard));
+            let result = match marks.await {
+                Ok(marks) => {
+                    let sizes = self
+                        .list_intact_objects(shard, &mut suspects, &marks)
+                        .await?;
+                    (self.read_plan(shard, term, sizes).await).map(|inventory| (inventory, marks))
+                }
+                Err(refusal) => Err(refusal.into()),
+            };
             if self.get_term(shard).await != Some(term) {
                 continue;
             }
-            let Ok(inventory) = result.inspect_err(|error| {
+            let Ok((inventory, marks)) = result.inspect_err(|error| {
                 tracing::warn!(shard, %error, "failed to compare a shard with the bucket");
             }) else {
                 is_known = false;
@@ -92,6 +107,8 @@ impl Pass<'_> {
             totals.byte_count += plan.referenced_bytes;
             totals.missing_count += plan.missing_objects.len() as u64;
             missing_objects.extend(plan.missing_objects.iter().map(|(name, _)| (shard, *name)));
+            self.update_damage_marks(shard, plan, &suspects, marks)
+                .await;
             self.report_missing_objects(shard, plan).await?;
             self.inventory.lock().compared_terms.insert(shard, term);
             shards.push(inventory);
@@ -105,30 +122,80 @@ impl Pass<'_> {
         })
     }
 
-    /// Returns the size of each object. Omits those of `suspects` that are damaged, and removes the other suspects of `shard`.
+    /// Returns the size of each object. Omits those of `suspects` and `marks` that are damaged. Afterwards these are the only
+    /// `suspects` of `shard`.
     async fn list_intact_objects(
         &self,
         shard: ShardId,
         suspects: &mut FailedReads,
+        marks: &DamageMarks,
     ) -> Result<BTreeMap<ObjectName, u64>, PassError> {
         let mut sizes = self.bucket.list_objects(shard).await?;
+        for pointer in marks.values().flatten() {
+            (suspects.entry((shard, pointer.name))).or_insert_with(|| (pointer.clone(), 0));
+        }
         let shard_suspects = Vec::from_iter(suspects.extract_if(.., |key, _| key.0 == shard));
         for (key @ (_, name), (pointer, index)) in shard_suspects {
-            let is_damaged = match sizes.get(&name) {
-                None => false,
-                Some(&size) if size != get_stored_bytes(&pointer) as u64 => true,
-                Some(_) => {
-                    let range = get_segment_range(&pointer, index);
-                    let segment = self.bucket.read_range(shard, name, range).await?;
-                    decrypt_segment(&pointer, index, segment.into()).is_err()
+            let damaged_index = match sizes.get(&name) {
+                None => None,
+                Some(&size) if size != get_stored_bytes(&pointer) as u64 => Some(index),
+                // A mark names no segment, and only a successful read of all of them ends it.
+                Some(_) if marks.contains_key(&name) => {
+                    let indexes = (index..get_segment_count(&pointer)).chain(0..index);
+                    let result = self.find_damaged_segment(shard, &pointer, indexes).await;
+                    result.unwrap_or(Some(index))
                 }
+                Some(_) => self.find_damaged_segment(shard, &pointer, [index]).await?,
             };
-            if is_damaged {
+            if let Some(index) = damaged_index {
                 sizes.remove(&name);
                 suspects.insert(key, (pointer, index));
             }
         }
         Ok(sizes)
+    }
+
+    async fn find_damaged_segment(
+        &self,
+        shard: ShardId,
+        pointer: &ObjectPointer,
+        indexes: impl IntoIterator<Item = usize>,
+    ) -> Result<Option<usize>, PassError> {
+        for index in indexes {
+            let range = get_segment_range(pointer, index);
+            let segment = self.bucket.read_range(shard, pointer.name, range).await?;
+            if decrypt_segment(pointer, index, segment.into()).is_err() {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Marks the `damaged` objects that have a pointer, and deletes the `marks` of objects that are no longer missing.
+    async fn update_damage_marks(
+        &self,
+        shard: ShardId,
+        plan: &GarbagePlan,
+        damaged: &FailedReads,
+        mut marks: DamageMarks,
+    ) {
+        let mut batch = WriteBatch::default();
+        for &(name, _) in &plan.missing_objects {
+            if marks.remove(&name).is_none() && damaged.contains_key(&(shard, name)) {
+                write_damage_mark(&mut batch, name);
+            }
+        }
+        for name in marks.into_keys() {
+            delete_damage_mark(&mut batch, name);
+        }
+        if !batch.operations.is_empty()
+            && let Err(error) = (self
+                .inbox
+                .execute_request(ShardRequest::Write { shard, batch }))
+            .await
+        {
+            tracing::warn!(shard, %error, "failed to update the damage marks; the next inventory repeats that");
+        }
     }
 
     async fn read_plan(
