@@ -23,6 +23,9 @@ use crate::{Result, Weave};
 const PACKED_PIECES_PER_EDIT: usize = if cfg!(test) { 200 } else { 32 };
 const MIN_BULK_EDIT_COUNT: usize = if cfg!(test) { 2 } else { 256 };
 const LAYER_PIECES_PER_TAIL_EDIT: usize = if cfg!(test) { 1 } else { 4 };
+/// A layer with one edit for this many packed pieces reaches nearly every block. Expanding them all first saves
+/// decoding each one at several versions before its first edit.
+const EXPANDED_PIECES_PER_EDIT: usize = 2;
 
 /// Each round of resolution sweeps over the tree's versions, so it waits for one edit for this many pieces.
 const PIECES_PER_PREPARED_EDIT: usize = if cfg!(test) { 50 } else { 6 };
@@ -96,6 +99,16 @@ impl Weave {
         if self.layer.is_none() {
             self.queue.release_merged_runs();
         }
+        Ok(())
+    }
+
+    /// Starts a layer of about `edit_count` edits, whose first segment is `index`.
+    fn open_layer(&mut self, graph: &Graph, index: usize, edit_count: usize) -> Result<()> {
+        if edit_count * EXPANDED_PIECES_PER_EDIT >= self.tree.get_packed_piece_count() {
+            let clock = self.queue.segments[index].parent_clock;
+            self.tree.expand_packed_leaves(graph, clock)?;
+        }
+        self.layer = Some(Box::new(Layer::new(&mut self.tree)));
         Ok(())
     }
 
@@ -181,22 +194,25 @@ impl Weave {
                     .layer
                     .as_ref()
                     .map_or(0, |layer| layer.get_piece_count());
-                if is_bulk || self.count_edits(&indexes) > piece_count / LAYER_PIECES_PER_TAIL_EDIT
-                {
+                let edit_count = self.count_edits(&indexes);
+                if edit_count > piece_count / LAYER_PIECES_PER_TAIL_EDIT {
                     self.close_layer();
-                }
-                if is_bulk {
-                    self.layer = Some(Box::new(Layer::new(&mut self.tree)));
                 }
                 if is_divided {
                     indexes.sort_unstable();
                     indexes = self.sort_segments(graph, indexes);
                 }
-                for index in indexes {
-                    if self.layer.is_none()
-                        || !self.try_resolve_segment(graph, index as usize, buffers, is_bulk)?
+                let mut is_planned = false;
+                for index in indexes.into_iter().map(|index| index as usize) {
+                    while self.layer.is_none()
+                        || !self.try_resolve_segment(graph, index, buffers, is_planned)?
                     {
-                        self.apply_segment(graph, index as usize, buffers)?;
+                        if !is_bulk {
+                            self.apply_segment(graph, index, buffers)?;
+                            break;
+                        }
+                        self.open_layer(graph, index, edit_count)?;
+                        is_planned = true;
                     }
                 }
             }

@@ -3,6 +3,8 @@
 //! A packed leaf is counted from its summary, and a read decodes it into a temporary buffer. Only
 //! a seek or a search that ends in it *expands* it, into as many ordinary leaves as it needs.
 
+use cdg_graph::{Clock, Graph};
+
 use super::{Branch, LEAF_CAPACITY, Leaf, NO_NODE, ParentLink, PieceTree, Position};
 use crate::block::{Block, BlockReader};
 use crate::piece::{DeletionLists, Piece, Slice, Stamp, list_base_pieces};
@@ -171,6 +173,26 @@ impl PieceTree {
             leaf.decode_count += 1;
             if leaf.decode_count == MAX_DECODE_COUNT {
                 self.release_cursor();
+                self.expand_leaf(number)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Expands every packed leaf. A tree that is not counted yet selects `clock` first.
+    pub fn expand_packed_leaves(&mut self, graph: &Graph, clock: Clock) -> Result<()> {
+        if self.packed_leaf_count == 0 {
+            return Ok(());
+        }
+        if !self.is_counted {
+            self.select_version_with(graph, clock, |_| {})?;
+        }
+        self.release_cursor();
+        // The touches of a packed leaf name all its pieces, so the next change of version indexes them again.
+        self.has_touch_index = false;
+        self.leaves.reserve(self.packed_piece_count / LEAF_CAPACITY);
+        for number in 0..self.leaves.len() as u32 {
+            if self.leaves[number as usize].block.is_some() {
                 self.expand_leaf(number)?;
             }
         }
