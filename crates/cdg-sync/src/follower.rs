@@ -1,5 +1,5 @@
-//! A download that the host has delegated to a follower, or to itself if the client has a cache. Any
-//! failure returns it to the session.
+//! A download that the host has delegated to a follower, or also to itself if the client has a cache.
+//! Any failure returns it to the session.
 
 use cdg_wire::{ClientFrame, Delegation, DownloadPosition, FetchRequest, ServerFrame, Stream};
 
@@ -34,6 +34,8 @@ pub struct FollowerConnection {
     fetch: Option<Fetch>,
     /// Whether a request for deltas is unanswered.
     pub has_request: bool,
+    /// Whether the host has named a follower as the source for the cache. That cannot locate deltas.
+    pub is_cache_source_follower: bool,
     /// The last turn with a fetch.
     active_ms: u64,
     /// `None` if the address is known to be reachable.
@@ -56,6 +58,7 @@ impl FollowerConnection {
             cache: cache_address.map(|address| CacheConnection::connect(transport, address)),
             fetch: None,
             has_request: false,
+            is_cache_source_follower: false,
             active_ms: transport.now_ms,
         }
     }
@@ -97,6 +100,7 @@ impl FollowerConnection {
     /// Returns whether a request for deltas would get its answer through the cache.
     pub fn accepts_request(&self) -> bool {
         self.cache.is_some()
+            && !self.is_cache_source_follower
             && (self.fetch.as_ref()).is_some_and(|fetch| {
                 fetch.unsent_request.is_none() && fetch.delegation.stream == Stream::Transcripts
             })

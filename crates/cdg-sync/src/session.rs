@@ -30,6 +30,8 @@ const CACHE_RETRY_DELAY_MS: u64 = 30_000;
 /// The host ends a fetch through a cache if a redaction changes its blocks. After this many failures,
 /// the session does without its cache.
 const MAX_CACHED_FETCH_FAILURE_COUNT: u32 = 3;
+/// The source index and the source count of each delegation to a client with a cache.
+const CACHE_SOURCE: (u32, u32) = (0, 1);
 
 pub struct Session {
     /// Uploads wait until then.
@@ -374,8 +376,15 @@ impl Session {
                     delegation,
                 } => {
                     self.delegation_number = number;
+                    let has_cache = self.select_cache(transport).is_some();
+                    // The host did not know of the cache, so it has not named the caches' only source.
+                    if has_cache && source != CACHE_SOURCE {
+                        self.announce_cache(transport);
+                        self.send_resume(false);
+                        continue;
+                    }
                     let address = match self.socket.is_only_route {
-                        _ if self.select_cache(transport).is_some() => String::new(),
+                        true if has_cache => String::new(),
                         true => select_entry_point(
                             &transport.configured_servers,
                             &self.socket.address,
@@ -545,6 +554,7 @@ impl Session {
         if self.delivery == Delivery::Paused {
             return;
         }
+        let is_follower = !address.is_empty() && !self.unreachable_addresses.contains(&address);
         if address.is_empty() {
             address = self.socket.host_hint.clone().unwrap_or_default();
         }
@@ -560,6 +570,7 @@ impl Session {
         let follower = self.follower.get_or_insert_with(|| {
             FollowerConnection::connect(transport, address, &self.socket, cache)
         });
+        follower.is_cache_source_follower = is_follower && follower.cache.is_some();
         follower.start_fetch(FetchRequest {
             thread: self.thread.clone(),
             delegation,
@@ -585,6 +596,9 @@ impl Session {
             (follower.get_expiry_ms()).is_some_and(|expiry_ms| expiry_ms <= transport.now_ms);
         if was_fetching && (result.is_err() || !follower.is_fetching()) {
             let is_cached = follower.cache.is_some();
+            let has_failed = result.is_err()
+                && (!is_cached
+                    || (follower.is_cache_source_follower && !follower.has_failed_cache()));
             match &result {
                 Err(error) if follower.has_failed_cache() => {
                     transport.cache_failure =
@@ -594,7 +608,7 @@ impl Session {
                 Ok(()) => self.cached_fetch_failure_count *= u32::from(!is_cached),
             }
             self.announce_cache(transport);
-            self.send_resume(result.is_err() && !is_cached);
+            self.send_resume(has_failed);
         }
         if result.is_err() || is_expired {
             self.close_follower(transport);

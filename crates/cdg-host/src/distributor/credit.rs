@@ -68,6 +68,10 @@ impl Credit {
         self.sent_bytes
     }
 
+    pub fn get_transit_bytes(&self) -> u64 {
+        self.sent_bytes - self.confirmed_bytes
+    }
+
     /// Charges a block that the next frame refers to.
     pub fn add_referenced_bytes(&mut self, byte_count: usize) {
         self.sent_bytes += byte_count as u64;

@@ -13,6 +13,8 @@ use cdg_wire::{Delegation, ServerFrame, Stream};
 
 use super::Distributor;
 use super::download_state::{Download, HOST_INDEX};
+use super::experiment;
+use super::turns::MIN_SHARING_SESSION_COUNT;
 use crate::context::Context;
 use crate::shard_host::{Thread, ThreadTable};
 use crate::shards::ShardRoute;
@@ -75,6 +77,10 @@ fn is_lagging(context: &Context, thread: &Thread, download: &Download, stream: S
     }
 }
 
+fn is_receiving_backlog(context: &Context, thread: &Thread) -> bool {
+    context.admission.is_busy() && thread.pending_bytes > 0
+}
+
 impl Distributor {
     /// Sets the addresses of the other healthy members of the cluster.
     pub fn set_members(&mut self, addresses: Vec<String>) {
@@ -126,9 +132,24 @@ impl Distributor {
         source.delegated_stream = Some(stream);
         source.delegation_number += 1;
         // The empty address stands for the host. Through the session, it would use the relay's link.
-        let address = index
-            .checked_sub(1)
-            .map_or_else(String::new, |index| addresses[index].clone());
+        let mut address = index.checked_sub(1).map(|index| addresses[index]);
+        if source.has_cache
+            && let Some(audience) = self.audiences.get_mut(&download.thread)
+        {
+            let is_storm = context.admission.is_busy()
+                && *experiment::FOLLOWER_SOURCE > 0
+                && thread.sessions.len() as u64 >= MIN_SHARING_SESSION_COUNT;
+            let candidate = route.followers.last().filter(|_| is_storm);
+            address = (audience.cache_source).select_follower(
+                context.now_ms,
+                delegation.end_offset,
+                candidate,
+            );
+            if stream == Stream::Transcripts {
+                source.cached_transcript_offset = delegation.end_offset;
+            }
+        }
+        let address = address.cloned().unwrap_or_default();
         let number = source.delegation_number;
         context.outbox.metrics.delegation_count += 1;
         context.outbox.send_frame(
@@ -142,12 +163,62 @@ impl Distributor {
         );
     }
 
+    /// Delays the session's next entries while its thread receives a backlog. Each delegation costs the
+    /// host several packets, and the session gets transcripts meanwhile.
+    pub(super) fn defer_entries(
+        &mut self,
+        context: &Context,
+        threads: &ThreadTable,
+        connection: ConnectionId,
+    ) {
+        if let Some(download) = self.downloads.get_mut(&connection)
+            && is_receiving_backlog(context, &threads[download.thread])
+        {
+            download.source.deferral_end_ms = Some(context.now_ms + *experiment::DEFERRAL_MS);
+            self.balancer.threads.insert(download.thread);
+        }
+    }
+
+    /// Ends the deferrals that are due, and recalls the downloads of a cache source that has failed.
+    fn update_cached_downloads(
+        &mut self,
+        context: &mut Context,
+        threads: &ThreadTable,
+        id: ThreadId,
+    ) {
+        let (Some(thread), Some(audience)) = (threads.get(id), self.audiences.get_mut(&id)) else {
+            return;
+        };
+        let followers = &context.shards[thread.shard].route.followers;
+        let has_failed = (audience.cache_source).poll_fallback(context.now_ms, followers);
+        let has_follower = audience.cache_source.get_follower_address().is_some();
+        let may_defer = has_follower && is_receiving_backlog(context, thread);
+        for &connection in &thread.sessions {
+            let Some(Download { source, .. }) = self.downloads.get_mut(&connection) else {
+                continue;
+            };
+            let is_delegated = source.has_cache && source.delegated_stream.is_some();
+            if has_failed && is_delegated {
+                context.outbox.send_frame(connection, ServerFrame::Recall);
+            }
+            let ended_deferral =
+                (source.deferral_end_ms).take_if(|end_ms| !may_defer || *end_ms <= context.now_ms);
+            if source.deferral_end_ms.is_some() || (has_follower && is_delegated) {
+                self.balancer.threads.insert(id);
+            }
+            if ended_deferral.is_some() {
+                self.schedule_download(threads, connection);
+            }
+        }
+    }
+
     pub(super) fn balance_downloads(&mut self, context: &mut Context, threads: &ThreadTable) {
         if context.now_ms < self.balancer.next_balance_ms {
             return;
         }
         self.balancer.next_balance_ms = context.now_ms + BALANCE_INTERVAL_MS;
         for thread in std::mem::take(&mut self.balancer.threads) {
+            self.update_cached_downloads(context, threads, thread);
             for stream in [Stream::Entries, Stream::Transcripts] {
                 let mut groups = self.group_downloads_by_source(context, threads, thread, stream);
                 if stream == Stream::Entries {
@@ -183,13 +254,12 @@ impl Distributor {
             return;
         };
         let hold = &mut audience.transcript_hold;
-        let is_receiving_backlog = context.admission.is_busy() && thread.pending_bytes > 0;
         let was_active = hold.is_active;
         hold.update(
             context.now_ms,
             thread.sessions.len(),
             lagging_count,
-            is_receiving_backlog,
+            is_receiving_backlog(context, thread),
         );
         if hold.is_active {
             self.balancer.threads.insert(id);

@@ -59,18 +59,21 @@ pub(super) struct DownloadSource {
     pub delegation_number: u64,
     /// After a failed delegation, the session's own connection carries all its downloads.
     pub has_failed: bool,
-    /// The client fetches from the host, through a cache, so `index` is not used.
+    /// The client fetches from the thread's cache source, so `index` is not used.
     pub has_cache: bool,
+    /// The end offset of the latest delegation of transcripts through the cache.
+    pub cached_transcript_offset: u64,
+    /// While it is set, new entries wait until this time, so that one delegation covers many uploads.
+    pub deferral_end_ms: Option<u64>,
 }
 
 impl DownloadSource {
-    pub fn end_delegation(&mut self, number: u64, has_failed: bool) {
-        if number == self.delegation_number {
-            self.delegated_stream = None;
-        }
+    /// Returns the delegated stream if `number` is the latest delegation.
+    pub fn end_delegation(&mut self, number: u64, has_failed: bool) -> Option<Stream> {
         if has_failed {
             (self.index, self.movable_ms, self.has_failed) = (Some(HOST_INDEX), u64::MAX, true);
         }
+        (self.delegated_stream).take_if(|_| number == self.delegation_number)
     }
 
     pub fn assign_index(&mut self, index: usize, now_ms: u64) -> usize {
@@ -94,6 +97,7 @@ pub(super) struct Download {
     pub(super) fetched_transcript_offset: u64,
     pub(super) has_skipped_transcripts: bool,
     pub is_subscribed: bool,
+    pub has_uploaded: bool,
     /// Whether the session is in a queue of the scheduler, or waits for a read.
     pub is_scheduled: bool,
     /// The queue for transcripts counts apart, so that new files need not wait for that turn.
@@ -129,6 +133,7 @@ impl Download {
             fetched_transcript_offset: 0,
             has_skipped_transcripts: false,
             is_subscribed: false,
+            has_uploaded: false,
             is_scheduled: false,
             is_in_transcript_queue: false,
             has_request: false,
@@ -164,6 +169,9 @@ impl Download {
             None => [Stream::Entries, Stream::Transcripts]
                 .into_iter()
                 .take_while(|&stream| self.source.delegated_stream != Some(stream))
+                .filter(|&stream| {
+                    stream != Stream::Entries || self.source.deferral_end_ms.is_none()
+                })
                 .find_map(|stream| {
                     Some((stream, self.get_missing_offsets(thread, stream).next()?))
                 })?,
@@ -194,6 +202,11 @@ impl Download {
         self.delivery = request.delivery;
         (self.requested_offset, self.fetched_transcript_offset) = match request.delegation.stream {
             Stream::Transcripts => (0, request.delegation.end_offset),
+            // The transcripts continue after these entries, without a round trip to the host.
+            _ if self.blocks.is_some() => (
+                request.delegation.end_offset,
+                self.fetched_transcript_offset,
+            ),
             _ => (request.delegation.end_offset, 0),
         };
     }
@@ -241,6 +254,7 @@ impl Download {
 
     /// Excludes the session's own `entry` from its download.
     pub fn skip_own_entry(&mut self, entry: &Entry) {
+        self.has_uploaded = true;
         if self.position.entry_offset == entry.start.offset {
             self.advance_entries(entry.start.offset..entry.end.offset, true);
         }

@@ -1,7 +1,7 @@
 //! The start and the end of a session's download, and the frames that control it.
 
 use cdg_wire::blocks::BlockId;
-use cdg_wire::{Delivery, DeltaRanges, DownloadPosition, Refusal, ServerFrame};
+use cdg_wire::{Delivery, DeltaRanges, DownloadPosition, Refusal, ServerFrame, Stream};
 
 use super::Distributor;
 use super::download_state::{BlockFetch, Download};
@@ -33,7 +33,13 @@ impl Distributor {
         download.is_scanner = (context.connections[&session.connection].identity).is_scanner();
         match &session.request {
             DownloadRequest::Open(position) => download.position = *position,
-            DownloadRequest::Fetch(request) => download.start_fetch(request),
+            DownloadRequest::Fetch(request) => {
+                download.start_fetch(request);
+                if request.cache.is_some() {
+                    let source = &mut self.get_audience(session.thread).cache_source;
+                    source.record_host_fetch(request.delegation.end_offset);
+                }
+            }
         }
         self.schedule_download(threads, session.connection);
     }
@@ -164,6 +170,7 @@ impl Distributor {
 
     pub fn handle_resume(
         &mut self,
+        context: &Context,
         threads: &ThreadTable,
         connection: ConnectionId,
         position: &DownloadPosition,
@@ -178,10 +185,20 @@ impl Distributor {
                 reason,
             });
         }
-        download
-            .source
-            .end_delegation(delegation_number, has_failed);
+        let ended_stream = (download.source).end_delegation(delegation_number, has_failed);
         download.merge_position(position);
+        if download.source.has_cache {
+            let id = download.thread;
+            let source = &mut self.get_audience(id).cache_source;
+            source.record_position(position.entry_offset);
+            if has_failed {
+                source.record_failure();
+            } else if source.get_follower_address().is_some()
+                && ended_stream == Some(Stream::Entries)
+            {
+                self.defer_entries(context, threads, connection);
+            }
+        }
         self.schedule_download(threads, connection);
         Ok(())
     }

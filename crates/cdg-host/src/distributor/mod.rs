@@ -7,10 +7,12 @@ mod block_tracker;
 mod blocks;
 mod broadcast;
 mod cache;
+mod cache_source;
 mod credit;
 mod delegation;
 mod download_state;
 mod downloads;
+mod experiment;
 mod reads;
 mod scheduler;
 mod streams;
@@ -24,6 +26,7 @@ use rustc_hash::FxHashMap;
 
 use self::block_tracker::BlockTracker;
 use self::cache::{Cache, CacheKey};
+use self::cache_source::CacheSource;
 use self::credit::CreditPool;
 use self::delegation::Balancer;
 use self::download_state::Download;
@@ -46,6 +49,7 @@ struct Audience {
     /// The running reads, with the sessions that wait for them.
     reads: BTreeMap<CacheKey, Vec<ConnectionId>>,
     transcript_hold: TranscriptHold,
+    cache_source: CacheSource,
 }
 
 pub(crate) struct Distributor {
@@ -61,6 +65,7 @@ pub(crate) struct Distributor {
     scheduler: DownloadScheduler,
     balancer: Balancer,
     withheld: WithheldDownloads,
+    timeline: experiment::Timeline,
     jobs: VecDeque<Job<DownloadJobOutput>>,
 }
 
@@ -78,6 +83,7 @@ impl Distributor {
             scheduler: DownloadScheduler::default(),
             balancer: Balancer::default(),
             withheld: WithheldDownloads::default(),
+            timeline: Default::default(),
             jobs: VecDeque::new(),
         }
     }
@@ -90,6 +96,7 @@ impl Distributor {
         self.credits.now_ms = context.now_ms;
         self.tracker.handle_tick(context.now_ms);
         self.balance_downloads(context, threads);
+        self.log_timeline(context, threads);
         self.resume_withheld_downloads(context, threads);
     }
 

@@ -25,17 +25,23 @@ const MAX_CANDIDATE_COUNT: usize = 256;
 /// A thread with this many sessions holds its transcripts while it receives a backlog, or while the
 /// following fraction of them lack files.
 const MIN_HOLD_SESSION_COUNT: usize = 16;
-const LAGGING_SESSION_DIVISOR: usize = 4;
 /// A hold outlasts the gaps between uploads by this long.
 const HOLD_RELEASE_DELAY_MS: u64 = 100;
-/// Slow clients cannot hold the others' transcripts for longer.
-const MAX_HOLD_MS: u64 = 5000;
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum Priority {
     Small,
     Files,
     Transcripts,
+}
+
+/// What large downloads may send, or what a turn counts as.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Budget {
+    /// In the node's link window.
+    pub link_bytes: usize,
+    /// In the rate limit of a node that is receiving a backlog.
+    pub rate_bytes: usize,
 }
 
 #[derive(Default)]
@@ -45,20 +51,21 @@ pub(super) struct DownloadScheduler {
     files: FairQueue<(ConnectionId, u64)>,
     transcripts: FairQueue<(ConnectionId, u64)>,
     large_turn_count: u64,
-    link_budget_bytes: usize,
+    budget: Budget,
 }
 
 impl DownloadScheduler {
-    pub fn set_link_budget(&mut self, byte_count: usize) {
-        self.link_budget_bytes = byte_count;
+    pub fn set_budget(&mut self, budget: Budget) {
+        self.budget = budget;
     }
 
-    pub fn record_large_turn(&mut self, sent_bytes: usize) {
-        self.link_budget_bytes = self.link_budget_bytes.saturating_sub(sent_bytes);
+    pub fn record_large_turn(&mut self, cost: Budget) {
+        self.budget.link_bytes = self.budget.link_bytes.saturating_sub(cost.link_bytes);
+        self.budget.rate_bytes = self.budget.rate_bytes.saturating_sub(cost.rate_bytes);
     }
 
     fn has_budget(&self) -> bool {
-        self.link_budget_bytes > 0
+        self.budget.link_bytes > 0 && self.budget.rate_bytes > 0
     }
 
     pub fn is_ready(&self) -> bool {
@@ -134,13 +141,14 @@ impl TranscriptHold {
         is_receiving_backlog: bool,
     ) {
         if session_count >= MIN_HOLD_SESSION_COUNT
-            && (is_receiving_backlog || lagging_count > session_count / LAGGING_SESSION_DIVISOR)
+            && (is_receiving_backlog
+                || lagging_count > session_count / *super::experiment::HOLD_DIVISOR as usize)
         {
             self.interval_ms.get_or_insert(now_ms..now_ms).end = now_ms + HOLD_RELEASE_DELAY_MS;
         }
         self.interval_ms
             .take_if(|interval_ms| interval_ms.end <= now_ms);
         self.is_active = (self.interval_ms.as_ref())
-            .is_some_and(|interval_ms| now_ms < interval_ms.start + MAX_HOLD_MS);
+            .is_some_and(|interval_ms| now_ms < interval_ms.start + *super::experiment::HOLD_MS);
     }
 }

@@ -4,7 +4,8 @@ use cdg_wire::{Delivery, Refusal, Stream};
 
 use super::Distributor;
 use super::cache::CacheKey;
-use super::scheduler::Priority;
+use super::experiment;
+use super::scheduler::{Budget, Priority};
 use super::streams::DownloadContext;
 use crate::ConnectionId;
 use crate::context::Context;
@@ -21,8 +22,10 @@ const BUSY_CACHED_COST_DIVISOR: usize = 4;
 /// Such a turn costs at least this much of that budget. References are small, but each write of them
 /// costs several packets, so a session gets those of many uploads at once.
 const MIN_BUSY_CACHED_TURN_BYTES: usize = 16 << 10;
+/// On a follower they may use this many times its budget, which is enough for one copy of the uploads.
+const FOLLOWER_CACHED_COST_DIVISOR: usize = 8;
 /// With this many sessions, other clients of a cache probably need the same blocks.
-const MIN_SHARING_SESSION_COUNT: u64 = 16;
+pub(super) const MIN_SHARING_SESSION_COUNT: u64 = 16;
 
 /// How a session's turn ended.
 enum ScheduleOutcome {
@@ -79,6 +82,11 @@ impl DownloadContext<'_> {
             && byte_count >= self.config.min_delegated_bytes
             && byte_count * copy_count >= self.config.min_fan_out_bytes
             && byte_count >= 4 * own_bytes;
+        // The client may still be receiving this transcript, and pieces from two nodes must not alternate.
+        let is_fan_out = is_fan_out
+            || (stream == Stream::Transcripts
+                && download.source.has_cache
+                && entry.start.offset < download.source.cached_transcript_offset);
         let is_large = byte_count * session_count >= self.config.min_bulk_bytes;
         (
             if is_large { priority } else { Priority::Small },
@@ -175,7 +183,10 @@ impl Distributor {
         threads: &ThreadTable,
         link_bytes: usize,
     ) -> usize {
-        self.scheduler.set_link_budget(link_bytes);
+        self.scheduler.set_budget(Budget {
+            link_bytes,
+            rate_bytes: context.admission.get_download_budget(),
+        });
         let (mut small_bytes, mut large_bytes) = (0, 0);
         while small_bytes < TURN_COUNT * TURN_BYTES
             && let Some(connection) = self.scheduler.pop_small_download()
@@ -189,9 +200,10 @@ impl Distributor {
                 && (priority == Priority::Files || self.leave_transcript_queue(connection))
             {
                 let sent_bytes = self.serve_turn(context, threads, connection, priority);
-                let sent_bytes = self.compute_turn_cost(context, threads, connection, sent_bytes);
-                self.scheduler.record_large_turn(sent_bytes);
-                large_bytes += sent_bytes;
+                let cost = self.compute_turn_cost(context, threads, connection, sent_bytes);
+                self.scheduler.record_large_turn(cost);
+                context.admission.record_download(cost.rate_bytes);
+                large_bytes += cost.link_bytes;
             }
         }
         large_bytes
@@ -212,20 +224,49 @@ impl Distributor {
         threads: &ThreadTable,
         connection: ConnectionId,
         sent_bytes: usize,
-    ) -> usize {
-        match self.downloads.get(&connection) {
+    ) -> Budget {
+        let is_busy = context.admission.is_busy();
+        let (link_bytes, rate_bytes) = match self.downloads.get(&connection) {
+            Some(download) if download.blocks.is_some() && is_busy && sent_bytes > 0 => (
+                sent_bytes,
+                (sent_bytes / BUSY_CACHED_COST_DIVISOR).max(MIN_BUSY_CACHED_TURN_BYTES),
+            ),
             Some(download) if download.blocks.is_some() => {
-                match sent_bytes > 0 && context.admission.is_busy() {
-                    true => (sent_bytes / BUSY_CACHED_COST_DIVISOR).max(MIN_BUSY_CACHED_TURN_BYTES),
-                    false => sent_bytes,
-                }
+                (sent_bytes, sent_bytes / FOLLOWER_CACHED_COST_DIVISOR)
             }
             // A relaying node gets each payload once for all its sessions.
             Some(download) if download.credit.is_relayed() => {
-                sent_bytes / threads[download.thread].sessions.len().isqrt()
+                let byte_count = sent_bytes / threads[download.thread].sessions.len().isqrt();
+                (byte_count, byte_count)
             }
-            _ => sent_bytes,
+            _ if is_busy => (sent_bytes, sent_bytes),
+            _ => (
+                sent_bytes,
+                sent_bytes / *experiment::FOLLOWER_FACTOR as usize,
+            ),
+        };
+        Budget {
+            link_bytes,
+            rate_bytes,
         }
+    }
+
+    /// Returns whether the large transcripts of `connection` must wait. One copy for the caches delays
+    /// no upload if a follower sends it, and replicas can store it while their cores are idle.
+    fn is_holding_transcripts(&self, connection: ConnectionId) -> bool {
+        self.downloads.get(&connection).is_some_and(|download| {
+            let audience = &self.audiences[&download.thread];
+            let is_exempt = download.source.has_cache
+                && match *experiment::EARLY_TRANSCRIPTS {
+                    0 => false,
+                    3 => true,
+                    mode => {
+                        audience.cache_source.get_follower_address().is_some()
+                            && (mode == 2 || download.has_uploaded)
+                    }
+                };
+            audience.transcript_hold.is_active && !is_exempt
+        })
     }
 
     /// Returns the size of what the session received.
@@ -237,8 +278,7 @@ impl Distributor {
         priority: Priority,
     ) -> usize {
         let (mut sent_bytes, mut may_delegate) = (0, true);
-        let is_holding_transcripts = (self.downloads.get(&connection))
-            .is_some_and(|download| self.audiences[&download.thread].transcript_hold.is_active);
+        let is_holding_transcripts = self.is_holding_transcripts(connection);
         while let Some(mut session) = self.find_context(context, threads, connection) {
             let thread = session.download.thread;
             let outcome = session.run_turn(
@@ -294,6 +334,7 @@ impl Distributor {
             }
             break;
         }
+        self.timeline.sent_bytes[priority as usize] += sent_bytes;
         sent_bytes
     }
 }

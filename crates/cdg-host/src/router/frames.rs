@@ -124,6 +124,7 @@ impl Host {
                 delegation_number,
                 has_failed,
             } => distributor.handle_resume(
+                context,
                 &shard_host.threads,
                 connection,
                 &position,

@@ -230,13 +230,11 @@ impl Host {
             }
             self.dispatch_events();
         }
-        let link_bytes = link_bytes.min(self.context.admission.get_download_budget());
         let sent_bytes = self.distributor.serve_downloads(
             &mut self.context,
             &self.shard_host.threads,
             link_bytes,
         );
-        self.context.admission.record_download(sent_bytes);
         self.dispatch_events();
         sent_bytes
     }

@@ -54,6 +54,8 @@ struct Storm {
     /// every backlog. Unless it is 0, the replica also reads a message then.
     ready_edit_bytes: usize,
     link_bytes_per_second: u64,
+    /// A replica does nothing else while it stores what it has received, at this rate.
+    store_bytes_per_second: u64,
     /// Whether the storm ends with its last acknowledgement, before its downloads.
     ends_with_uploads: bool,
 }
@@ -75,6 +77,8 @@ struct Outcome {
     write_count: u64,
     /// What the nodes have sent to replicas.
     downloaded_bytes: u64,
+    /// The part of that from the nodes that have received uploads.
+    host_downloaded_bytes: u64,
     /// How often a cache has left a source, and how many replicas have left their caches.
     avoided_source_count: u64,
     cache_error_count: usize,
@@ -92,6 +96,9 @@ struct Replica {
     encoding_ms: u64,
     /// The client sends and receives nothing before this time.
     busy_until_ms: u64,
+    store_bytes_per_ms: u64,
+    /// The received bytes whose storing has taken no time yet.
+    unstored_bytes: u64,
 }
 
 impl Replica {
@@ -115,6 +122,8 @@ impl Replica {
             message_read_ms: 0,
             encoding_ms,
             busy_until_ms: 0,
+            store_bytes_per_ms: u64::MAX,
+            unstored_bytes: 0,
         }
     }
 
@@ -132,7 +141,10 @@ impl Replica {
         }
         match event {
             SocketEvent::Connected => self.client.handle_connected(socket),
-            SocketEvent::Data(bytes) => self.client.handle_bytes(socket, &bytes),
+            SocketEvent::Data(bytes) => {
+                self.unstored_bytes += bytes.len() as u64;
+                self.client.handle_bytes(socket, &bytes)
+            }
             SocketEvent::Closed => self
                 .client
                 .handle_closed(socket, SyncError::Unavailable("closed".into())),
@@ -150,6 +162,8 @@ impl Replica {
             return opened;
         }
         self.client.advance(now_ms, &mut self.store);
+        self.busy_until_ms = now_ms + self.unstored_bytes / self.store_bytes_per_ms;
+        self.unstored_bytes %= self.store_bytes_per_ms;
         while let Some(output) = self.client.poll_output() {
             match output {
                 ClientOutput::Connect { socket, address } => {
@@ -299,6 +313,7 @@ fn run_storm_in_threads(
         for store in stores.take_if(|_| now_ms >= start_ms).into_iter().flatten() {
             let thread = &threads[replicas.len() - 1];
             let mut replica = Replica::start(&mut cluster, thread, store, storm.encoding_ms);
+            replica.store_bytes_per_ms = storm.store_bytes_per_second / 1000;
             if let Some(index) = replicas.len().checked_rem(cache_count) {
                 replica
                     .client
@@ -374,6 +389,9 @@ fn run_storm_in_threads(
         outcome.remote_validation_count += metrics.host.remote_validation_count;
         outcome.refusal_count += metrics.host.refusal_count;
         outcome.downloaded_bytes += metrics.host.downloaded_bytes;
+        if metrics.host.uploaded_bytes > 0 {
+            outcome.host_downloaded_bytes += metrics.host.downloaded_bytes;
+        }
     }
     for metrics in cluster.list_cache_metrics() {
         outcome.avoided_source_count += metrics.failed_peer_count + metrics.slow_source_count;
@@ -396,6 +414,7 @@ fn uploads_go_first_and_live_edits_pass_a_storm() {
         encoding_ms: 0,
         ready_edit_bytes: 0,
         link_bytes_per_second: 400_000_000,
+        store_bytes_per_second: u64::MAX,
         ends_with_uploads: true,
     };
     let outcome = run_storm(storm, 0, |_| {});
@@ -422,6 +441,7 @@ fn live_edits_of_another_shard_do_not_wait_for_the_backlog() {
         encoding_ms: 0,
         ready_edit_bytes: 0,
         link_bytes_per_second: 250_000_000,
+        store_bytes_per_second: u64::MAX,
         ends_with_uploads: true,
     };
     let shard_count = 6;
@@ -450,6 +470,7 @@ fn followers_validate_the_uploads_of_a_busy_host() {
         encoding_ms: 0,
         ready_edit_bytes: 0,
         link_bytes_per_second: 400_000_000,
+        store_bytes_per_second: u64::MAX,
         ends_with_uploads: true,
     };
     let outcome = run_storm(storm, 0, |config| config.host.local_validation_count = 0);
@@ -474,6 +495,7 @@ fn failed_follower_delays_no_commit() {
         encoding_ms: 0,
         ready_edit_bytes: 0,
         link_bytes_per_second: 100_000_000,
+        store_bytes_per_second: u64::MAX,
         ends_with_uploads: true,
     };
     let outcome = run_storm(storm, 0, |_| {});
@@ -517,6 +539,7 @@ fn backlogs_smaller_than_a_piece_wait_and_are_not_refused() {
         encoding_ms: 0,
         ready_edit_bytes: 0,
         link_bytes_per_second: 400_000_000,
+        store_bytes_per_second: u64::MAX,
         ends_with_uploads: true,
     };
     // The backlogs are three times what a thread may have pending.
@@ -541,6 +564,7 @@ fn small_storms_do_not_wait_for_a_large_one() {
         encoding_ms: 0,
         ready_edit_bytes: 0,
         link_bytes_per_second: 200_000_000,
+        store_bytes_per_second: u64::MAX,
         ends_with_uploads: true,
     };
     let outcome = run_storm_in_threads(storm, &threads, start_cluster(0, |_| {}), 0, |_, _| {});
@@ -565,6 +589,7 @@ fn downloads_keep_the_links_of_all_nodes_busy() {
         encoding_ms: 0,
         ready_edit_bytes: 0,
         link_bytes_per_second: 30_000_000,
+        store_bytes_per_second: u64::MAX,
         ends_with_uploads: false,
     };
     let outcome = run_storm(storm, 0, |_| {});
@@ -584,6 +609,7 @@ fn edits_of_ready_replicas_do_not_keep_the_others_on_a_slow_node() {
         encoding_ms: 0,
         ready_edit_bytes: 2000,
         link_bytes_per_second: 60_000_000,
+        store_bytes_per_second: u64::MAX,
         ends_with_uploads: false,
     };
     let slow_down_host = |cluster: &mut Cluster, elapsed_ms| {
@@ -612,6 +638,7 @@ fn measure_large_storms() {
         encoding_ms: 100,
         ready_edit_bytes: 0,
         link_bytes_per_second: 700_000_000,
+        store_bytes_per_second: u64::MAX,
         ends_with_uploads: true,
     };
     let storms = [

@@ -14,6 +14,7 @@ const STORM: Storm = Storm {
     encoding_ms: 0,
     ready_edit_bytes: 0,
     link_bytes_per_second: 50_000_000,
+    store_bytes_per_second: u64::MAX,
     ends_with_uploads: false,
 };
 /// What a faulty cache or a failover may add to the storm.
@@ -204,6 +205,74 @@ fn silent_host_costs_at_most_three_seconds() {
     );
 }
 
+/// A fifth of the `mixed` storm, with a fifth of its rates. Storing takes as long as the uploads.
+const OVERLAPPING_STORM: Storm = Storm {
+    replica_count: 60,
+    keystroke_count: 100_000,
+    transcript_bytes: 500_000,
+    encoding_ms: 0,
+    ready_edit_bytes: 0,
+    link_bytes_per_second: 70_000_000,
+    store_bytes_per_second: 30_000_000,
+    ends_with_uploads: false,
+};
+
+fn scale_window(config: &mut NodeConfig) {
+    config.host.download_window_bytes = 3 << 20;
+}
+
+#[test]
+fn replicas_store_transcripts_from_a_follower_during_the_uploads() {
+    let storm = OVERLAPPING_STORM;
+    let outcome = run_cached_storm(storm, 0, CACHE_COUNT, scale_window, |_, _| {});
+    println!("{outcome:?}");
+    let store_ms = outcome.uploaded_bytes * 1000 / storm.store_bytes_per_second;
+    assert!(
+        outcome.rejoined_ms < outcome.acknowledged_ms + store_ms * 2 / 3,
+        "{outcome:?}"
+    );
+    assert!(
+        outcome.host_downloaded_bytes < outcome.uploaded_bytes / 10,
+        "{outcome:?}"
+    );
+    assert_eq!(outcome.avoided_source_count, 0, "{outcome:?}");
+}
+
+#[test]
+fn host_replaces_a_failed_follower_as_the_source_of_the_caches() {
+    let storm = Storm {
+        replica_count: 40,
+        keystroke_count: 20_000,
+        ..OVERLAPPING_STORM
+    };
+    let healthy = run_cached_storm(storm, 0, CACHE_COUNT, scale_window, |_, _| {});
+    let faults: [fn(&mut Cluster, cdg_node::NodeId); 3] = [
+        |cluster, node| cluster.stop_node(node, StopMode::Kill),
+        |cluster, node| cluster.stop_node(node, StopMode::PowerLoss),
+        |cluster, node| {
+            let bandwidth = cluster.environment.network.bandwidth.as_mut().unwrap();
+            bandwidth.egress_rates.insert(node, 2_000_000);
+        },
+    ];
+    for (index, inject_fault) in faults.into_iter().enumerate() {
+        for fault_ms in [healthy.acknowledged_ms / 2, healthy.acknowledged_ms + 50] {
+            let outcome = run_faulty_storm(storm, CACHE_COUNT, scale_window, fault_ms, |cluster| {
+                let host = find_host(cluster);
+                let follower = (cluster.list_nodes().into_iter()).rfind(|&node| node != host);
+                inject_fault(cluster, follower.unwrap())
+            });
+            let description =
+                format!("fault {index} at {fault_ms} ms: {outcome:?}; healthy {healthy:?}");
+            println!("{description}");
+            assert!(
+                outcome.rejoined_ms <= healthy.rejoined_ms + MAX_FAULT_COST_MS,
+                "{description}"
+            );
+            assert_eq!(outcome.cache_error_count, 0, "{description}");
+        }
+    }
+}
+
 #[test]
 #[ignore = "prints the figures of large storms, and needs several gigabytes"]
 fn measure_cached_storms() {
@@ -215,6 +284,7 @@ fn measure_cached_storms() {
         encoding_ms: 100,
         ready_edit_bytes: 0,
         link_bytes_per_second: 700_000_000,
+        store_bytes_per_second: u64::MAX,
         ends_with_uploads: false,
     };
     let healthy = run_cached_storm(storm, 0, 38, |_| {}, |_, _| {});

@@ -9,6 +9,7 @@ const STORM: Storm = Storm {
     encoding_ms: 0,
     ready_edit_bytes: 0,
     link_bytes_per_second: 400_000_000,
+    store_bytes_per_second: u64::MAX,
     ends_with_uploads: false,
 };
 const DURATION: Duration = Duration::from_secs(2);
