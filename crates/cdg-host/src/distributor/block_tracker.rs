@@ -104,6 +104,10 @@ impl BlockTracker {
         }
     }
 
+    pub fn contains_block(&self, thread: ThreadId, location: BlockLocation) -> bool {
+        self.blocks.contains_key(&(thread, location))
+    }
+
     /// Tracks a block for which [`Self::create_reference`] has returned nothing.
     pub fn add_block(
         &mut self,

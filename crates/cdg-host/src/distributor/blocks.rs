@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cdg_wire::blocks::{BlockId, BlockKey, MAX_BLOCK_BYTES, SealedBlock};
-use cdg_wire::{ServerFrame, Stream};
+use cdg_wire::{Delivery, ServerFrame, Stream};
 
 use super::block_tracker::BlockLocation;
 use super::cache::{BLOCK_PIECE_COUNT, CacheKey, CacheValue, prepare_entry};
@@ -14,8 +14,13 @@ use crate::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry};
 use crate::log_reader::LogReader;
 use crate::store::ReadError;
 
-/// One job seals about this many of the largest blocks.
+/// One job seals small blocks up to the size of this many of the largest ones.
 const READ_AHEAD_BLOCK_COUNT: usize = 3;
+/// A block of this fraction of the largest size has its own job, because one worker seals more slowly than
+/// a storm uploads.
+const PARALLEL_BLOCK_DIVISOR: usize = 16;
+/// Such jobs start for this many blocks after the latest one that a session has reached.
+const PARALLEL_BLOCK_COUNT: usize = 6;
 
 #[derive(Clone, Copy)]
 pub(super) struct BlockSealer {
@@ -67,15 +72,26 @@ impl BlockSealer {
         })
     }
 
+    /// Returns whether the block has its own job. With pending redactions, each job decodes a whole chunk.
+    fn is_parallel(&self, location: BlockLocation, has_pending_redactions: bool) -> bool {
+        !has_pending_redactions
+            && location.get_range().len() >= self.max_block_bytes / PARALLEL_BLOCK_DIVISOR
+    }
+
     /// Returns the entry of `first`, then its block if that still exists, and then later entries with
-    /// their blocks of the same stream. Returns nothing if the applied log lacks the entry.
+    /// their blocks of the same stream, up to one that has its own job. Returns nothing if the applied log
+    /// lacks the entry.
     pub fn read_blocks(
         &self,
         log: &mut LogReader<'_>,
         first: BlockLocation,
     ) -> Result<Vec<CacheValue>, ReadError> {
         let (mut values, mut is_transcript) = (Vec::new(), None);
-        let mut remaining_bytes = READ_AHEAD_BLOCK_COUNT * self.max_block_bytes;
+        let has_pending_redactions = log.redactions.has_pending_ranges();
+        let mut remaining_bytes = match self.is_parallel(first, has_pending_redactions) {
+            true => first.get_range().len(),
+            false => READ_AHEAD_BLOCK_COUNT * self.max_block_bytes,
+        };
         let mut entries = Vec::new();
         let mut byte_count = 0;
         log.scan_entries(first.offset, |entry| {
@@ -105,6 +121,9 @@ impl BlockSealer {
                 .step_by(self.max_block_bytes)
                 .map_while(|offset| self.locate_block(&entry, offset))
             {
+                if location != first && self.is_parallel(location, has_pending_redactions) {
+                    return Ok(values);
+                }
                 let (block, key) = self.seal_block(log, &entry, location)?;
                 values.push(CacheValue::Sealed(location, block, key));
                 remaining_bytes = remaining_bytes.saturating_sub(location.get_range().len());
@@ -156,6 +175,44 @@ impl DownloadContext<'_> {
         block.ok_or(cache_key)
     }
 
+    /// Lists the blocks after `location`, in the same stream, whose own jobs should start now.
+    pub fn list_unsealed_blocks(&self, stream: Stream, location: BlockLocation) -> Vec<CacheKey> {
+        let (sealer, thread) = (BlockSealer::new(self.config), self.download.thread);
+        let end_offset = self.download.get_missing_offsets(self.thread, stream).end;
+        let get_entry = |offset| {
+            self.cache
+                .get_entry(thread, offset)
+                .filter(|_| offset < end_offset)
+        };
+        let entries = std::iter::successors(get_entry(location.offset), |entry| {
+            get_entry(entry.end.offset)
+        });
+        let has_pending_redactions = self.thread.redactions.has_pending_ranges();
+        (entries.take(PARALLEL_BLOCK_COUNT + 1))
+            .flat_map(|entry| {
+                let parts = match (stream, self.download.delivery) {
+                    (Stream::Transcripts, _) => &[true][..],
+                    (Stream::Entries, Delivery::FilesFirst) => &[false],
+                    (Stream::Entries, _) => &[false, true],
+                    _ => &[],
+                };
+                (parts.iter())
+                    .flat_map(move |&is_transcript| {
+                        (sealer.get_part(entry, is_transcript)).step_by(sealer.max_block_bytes)
+                    })
+                    .filter_map(move |offset| sealer.locate_block(entry, offset))
+            })
+            .filter(|&other| other > location)
+            .take(PARALLEL_BLOCK_COUNT)
+            .filter(|&other| {
+                sealer.is_parallel(other, has_pending_redactions)
+                    && !self.tracker.contains_block(thread, other)
+            })
+            .map(CacheKey::Sealed)
+            .filter(|&key| self.cache.get_value(thread, key).is_none())
+            .collect()
+    }
+
     /// Refers the client to the block with the byte `offset` of the chunk, if it can use that. Returns
     /// the block's bytes in the chunk, or the key to read first.
     pub fn send_block_reference(
@@ -175,6 +232,7 @@ impl DownloadContext<'_> {
         let reference = match self.tracker.create_reference(thread, location, cache) {
             Some(reference) => reference,
             None => {
+                self.untracked_block = Some((stream, location));
                 let (block, key) = self.find_sealed_block(location)?;
                 self.tracker
                     .add_block(thread, location, block.get_id(), key);

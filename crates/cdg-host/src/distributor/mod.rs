@@ -135,6 +135,7 @@ impl Distributor {
             cache: &self.cache,
             tracker: &mut self.tracker,
             config: &context.config,
+            untracked_block: None,
         })
     }
 }

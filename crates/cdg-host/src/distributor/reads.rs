@@ -91,18 +91,19 @@ impl Distributor {
             }));
     }
 
-    /// Reads `key` unless that is under way, and then schedules the download of `connection`.
+    /// Reads `key` unless that is under way, and then schedules the download of `connection`, if any.
     pub(super) fn request_read(
         &mut self,
         context: &Context,
         threads: &ThreadTable,
         id: ThreadId,
         key: CacheKey,
-        connection: ConnectionId,
+        connection: Option<ConnectionId>,
     ) {
-        let waiters = self.get_audience(id).reads.entry(key).or_default();
-        waiters.push(connection);
-        if waiters.len() > 1 {
+        let reads = &mut self.get_audience(id).reads;
+        let is_running = reads.contains_key(&key);
+        reads.entry(key).or_default().extend(connection);
+        if is_running {
             return;
         }
         let (thread, max_bytes) = (&threads[id], BLOCK_PIECE_COUNT * context.config.piece_bytes);

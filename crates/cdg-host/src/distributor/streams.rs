@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cdg_wire::{Delivery, ItemContent, ItemHeader, PartialItem, Restoration, ServerFrame, Stream};
 
-use super::block_tracker::BlockTracker;
+use super::block_tracker::{BlockLocation, BlockTracker};
 use super::cache::{BLOCK_PIECE_COUNT, Cache, CacheKey};
 use super::credit::CreditPool;
 use super::download_state::{Download, OwnRange, ReadResult};
@@ -31,6 +31,8 @@ pub(super) struct DownloadContext<'a> {
     pub cache: &'a Cache,
     pub tracker: &'a mut BlockTracker,
     pub config: &'a HostConfig,
+    /// The last block that this session has reached before all others.
+    pub untracked_block: Option<(Stream, BlockLocation)>,
 }
 
 impl DownloadContext<'_> {

@@ -277,7 +277,7 @@ impl Distributor {
         connection: ConnectionId,
         priority: Priority,
     ) -> usize {
-        let (mut sent_bytes, mut may_delegate) = (0, true);
+        let (mut sent_bytes, mut may_delegate, mut unsealed_blocks) = (0, true, Vec::new());
         let is_holding_transcripts = self.is_holding_transcripts(connection);
         while let Some(mut session) = self.find_context(context, threads, connection) {
             let thread = session.download.thread;
@@ -288,6 +288,11 @@ impl Distributor {
                 &mut sent_bytes,
             );
             session.report_skipped_transcripts();
+            if let Some((stream, location)) = session.untracked_block {
+                unsealed_blocks = (session.list_unsealed_blocks(stream, location).into_iter())
+                    .map(|key| (thread, key))
+                    .collect();
+            }
             session.download.is_scheduled = !matches!(
                 outcome,
                 ScheduleOutcome::Blocked
@@ -310,7 +315,7 @@ impl Distributor {
                     }
                 }
                 ScheduleOutcome::Read(key) => {
-                    self.request_read(context, threads, thread, key, connection)
+                    self.request_read(context, threads, thread, key, Some(connection))
                 }
                 ScheduleOutcome::Withheld => {
                     session.download.read_result = Default::default();
@@ -333,6 +338,9 @@ impl Distributor {
                 }
             }
             break;
+        }
+        for (thread, key) in unsealed_blocks {
+            self.request_read(context, threads, thread, key, None);
         }
         self.timeline.sent_bytes[priority as usize] += sent_bytes;
         sent_bytes
