@@ -1,14 +1,15 @@
 //! The connection to a cache, which turns the references of a fetch into their payloads.
 //!
-//! The host's frames keep their order, except that requested deltas pass the stream of transcripts. The cache gets only block IDs and ciphertext, and a block counts
-//! only if it has the hash that the host has named.
+//! The host's frames keep their order, except that requested deltas and entries pass the stream of
+//! transcripts. The cache gets only block IDs and ciphertext, and a block counts only if it has the hash
+//! that the host has named.
 
 use std::collections::VecDeque;
 use std::mem;
 
 use cdg_wire::blocks::{BlockId, BlockReference, CacheIdentity, SealedBlock};
 use cdg_wire::cache_frame::{CACHE_HEARTBEAT_INTERVAL_MS, CACHE_SCHEME, CacheDecoder, CacheFrame};
-use cdg_wire::{ClientFrame, ItemContent, ServerFrame, Stream};
+use cdg_wire::{ClientFrame, ItemContent, ItemHeader, ServerFrame, Stream};
 
 use super::cache_speed::{SpeedCheck, Verdict};
 use super::socket::{Socket, Transport};
@@ -48,6 +49,18 @@ fn get_stream(frame: &ServerFrame) -> Option<Stream> {
     }
 }
 
+/// Returns the offset of the transcript stream after `frame`, if that states it.
+fn get_transcript_offset(frame: &ServerFrame) -> Option<u64> {
+    match frame {
+        ServerFrame::Item {
+            header: ItemHeader::Transcript { end_offset, .. },
+            ..
+        }
+        | ServerFrame::TranscriptOffset(end_offset) => Some(*end_offset),
+        _ => None,
+    }
+}
+
 pub struct CacheConnection {
     pub id: SocketId,
     address: String,
@@ -68,6 +81,8 @@ pub struct CacheConnection {
     /// The reference that applies to the host's next frame.
     reference: Option<Box<BlockReference>>,
     queue: VecDeque<(ServerFrame, Option<AwaitedBlock>)>,
+    /// The end offset of the latest entry in it.
+    entry_offset: u64,
     /// The number of frames at its front whose blocks the cache may send, and the size of those.
     window_count: usize,
     window_bytes: usize,
@@ -93,6 +108,7 @@ impl CacheConnection {
             encoded_blocks: Vec::new(),
             reference: None,
             queue: VecDeque::new(),
+            entry_offset: 0,
             window_count: 0,
             window_bytes: 0,
             wait_start_ms: Some(transport.now_ms),
@@ -237,8 +253,25 @@ impl CacheConnection {
         Ok(())
     }
 
+    /// Records that `frame` is the host's latest. Returns whether it passes the transcripts that end the queue.
+    fn record_frame_order(&mut self, frame: &ServerFrame) -> bool {
+        let ServerFrame::Item {
+            header: ItemHeader::Entry { end, .. },
+            ..
+        } = frame
+        else {
+            return get_stream(frame) == Some(Stream::Requested);
+        };
+        // A whole entry advances a transcript stream that has reached it, so their order matters then.
+        let start_offset = mem::replace(&mut self.entry_offset, end.offset);
+        (self.queue.iter().rev())
+            .take_while(|(other, _)| get_stream(other) == Some(Stream::Transcripts))
+            .find_map(|(other, _)| get_transcript_offset(other))
+            .is_some_and(|offset| offset < start_offset)
+    }
+
     fn queue_frame(&mut self, frame: ServerFrame, reference: Option<Box<BlockReference>>) {
-        let is_urgent = get_stream(&frame) == Some(Stream::Requested);
+        let is_urgent = self.record_frame_order(&frame);
         let passed_frames = (self.queue.iter().rev())
             .take_while(|(other, _)| is_urgent && get_stream(other) == Some(Stream::Transcripts));
         let index = self.queue.len() - passed_frames.count();

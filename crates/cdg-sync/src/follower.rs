@@ -34,7 +34,7 @@ pub struct FollowerConnection {
     fetch: Option<Fetch>,
     /// Whether a request for deltas is unanswered.
     pub has_request: bool,
-    /// Whether the host has named a follower as the source for the cache. That cannot locate deltas.
+    /// Whether the host has named a follower as the source for the cache.
     pub is_cache_source_follower: bool,
     /// The last turn with a fetch.
     active_ms: u64,
@@ -100,7 +100,6 @@ impl FollowerConnection {
     /// Returns whether a request for deltas would get its answer through the cache.
     pub fn accepts_request(&self) -> bool {
         self.cache.is_some()
-            && !self.is_cache_source_follower
             && (self.fetch.as_ref()).is_some_and(|fetch| {
                 fetch.unsent_request.is_none() && fetch.delegation.stream == Stream::Transcripts
             })

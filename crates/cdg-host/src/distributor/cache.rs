@@ -8,8 +8,9 @@ use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_wire::MAX_PIECE_BYTES;
 use cdg_wire::blocks::{BlockKey, SealedBlock};
+use cdg_wire::{DeltaRange, MAX_PIECE_BYTES};
+use rustc_hash::FxHashSet;
 
 use super::block_tracker::BlockLocation;
 use crate::ThreadId;
@@ -20,6 +21,8 @@ use crate::store::ReadError;
 
 /// One read fetches this many pieces, or entries of that size.
 pub(super) const BLOCK_PIECE_COUNT: usize = 4;
+/// [`Cache::find_entries`] runs on the node's thread, and searches at most this many entries.
+const MAX_SEARCHED_ENTRY_COUNT: usize = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum CacheKey {
@@ -96,6 +99,30 @@ impl Cache {
             }
             _ => None,
         }
+    }
+
+    /// Returns the offsets of the latest cached entries before `end_offset` that have a transcript and start
+    /// with the first delta of one of `ranges`.
+    pub fn find_entries(
+        &self,
+        thread: ThreadId,
+        end_offset: u64,
+        ranges: &[DeltaRange],
+    ) -> Vec<Range<u64>> {
+        let first_ids = FxHashSet::from_iter(ranges.iter().map(|range| range.get_first_id()));
+        let [start, end] = [0, end_offset].map(|offset| (thread, CacheKey::Entry(offset)));
+        let values = (self.values.range(start..end).rev()).take(MAX_SEARCHED_ENTRY_COUNT);
+        let mut offsets = Vec::from_iter(values.filter_map(|(_, (value, _))| match value {
+            CacheValue::Entry(entry)
+                if entry.chunk.has_transcript
+                    && first_ids.contains(&entry.ranges.first()?.get_first_id()) =>
+            {
+                Some(entry.start.offset..entry.end.offset)
+            }
+            _ => None,
+        }));
+        offsets.reverse();
+        offsets
     }
 
     pub fn get_block(&self, thread: ThreadId, key: CacheKey) -> Option<&Bytes> {

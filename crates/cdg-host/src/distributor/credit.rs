@@ -18,6 +18,8 @@ const INITIAL_WINDOW_DIVISOR: u64 = 2;
 const MIN_WINDOW_DIVISOR: u64 = 16;
 /// A credit request follows each such fraction of the window.
 const REQUEST_INTERVAL_DIVISOR: u64 = 4;
+/// The reserved credit, as a fraction of a fixed window.
+const RESERVE_DIVISOR: u64 = 2;
 /// An echo is prompt if it takes at most two unloaded round trips and this long.
 const TARGET_QUEUE_DELAY_MS: u64 = 100;
 /// A relayed download leaves through the link of its relay, which receives each payload once. This
@@ -126,6 +128,14 @@ impl CreditPool {
     pub fn has_credit(&self, credit: &Credit) -> bool {
         credit.requests.is_empty()
             || credit.sent_bytes - credit.confirmed_bytes <= self.get_window_bytes(credit)
+    }
+
+    /// As [`Self::has_credit`], for the streams that pass the transcripts in the queue of a client with a
+    /// cache. They do not wait for the credit that those have taken.
+    pub fn has_reserved_credit(&self, credit: &Credit) -> bool {
+        let max_bytes = self.max_window_bytes + self.max_window_bytes / RESERVE_DIVISOR;
+        self.has_credit(credit)
+            || (credit.has_fixed_window && credit.sent_bytes - credit.confirmed_bytes <= max_bytes)
     }
 
     /// Returns the largest payload of one frame. It is smaller on a slow link, but always a

@@ -180,7 +180,7 @@ impl Distributor {
     }
 
     /// Ends the deferrals that are due, and recalls the downloads of a cache source that has failed.
-    fn update_cached_downloads(
+    pub(super) fn update_cached_downloads(
         &mut self,
         context: &mut Context,
         threads: &ThreadTable,

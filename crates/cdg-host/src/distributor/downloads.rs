@@ -1,10 +1,11 @@
 //! The start and the end of a session's download, and the frames that control it.
 
 use cdg_wire::blocks::BlockId;
-use cdg_wire::{Delivery, DeltaRanges, DownloadPosition, Refusal, ServerFrame, Stream};
+use cdg_wire::{Delivery, DeltaRanges, DownloadPosition, Refusal, Stream};
 
 use super::Distributor;
 use super::download_state::{BlockFetch, Download};
+use super::reads::DownloadJobOutput;
 use super::streams::DownloadContext;
 use crate::ConnectionId;
 use crate::context::Context;
@@ -170,7 +171,7 @@ impl Distributor {
 
     pub fn handle_resume(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         threads: &ThreadTable,
         connection: ConnectionId,
         position: &DownloadPosition,
@@ -193,6 +194,7 @@ impl Distributor {
             source.record_position(position.entry_offset);
             if has_failed {
                 source.record_failure();
+                self.update_cached_downloads(context, threads, id);
             } else if source.get_follower_address().is_some()
                 && ended_stream == Some(Stream::Entries)
             {
@@ -203,7 +205,8 @@ impl Distributor {
         Ok(())
     }
 
-    /// A fetch through a cache may ask too. Only the host can locate deltas, so other nodes find none.
+    /// A fetch through a cache may ask too. Only the host has an index, so another node finds just the
+    /// entries that it has recently sent, and the client asks its session for the rest.
     pub fn request_deltas(
         &mut self,
         context: &mut Context,
@@ -214,19 +217,19 @@ impl Distributor {
         let download = (self.downloads.get_mut(&connection))
             .filter(|download| download.kind == SessionKind::Host || download.blocks.is_some())
             .ok_or_else(|| SessionKind::Host.create_absence_refusal())?;
-        if download.kind == SessionKind::Fetch
-            && !context.shards[threads[download.thread].shard].is_leader
-        {
-            (context.outbox).send_frame(connection, ServerFrame::ReadFinished);
-            return Ok(());
-        }
         if std::mem::replace(&mut download.has_request, true) {
             return Err(Refusal::Invalid(
                 "an earlier request for deltas is unanswered".into(),
             ));
         }
         let id = download.thread;
-        self.locate_deltas(id, &threads[id], connection, ranges);
+        if download.kind == SessionKind::Fetch && !context.shards[threads[id].shard].is_leader {
+            let offsets = (self.cache).find_entries(id, download.position.entry_offset, &ranges);
+            let output = DownloadJobOutput::RequestedEntries(connection, Ok(offsets));
+            self.handle_job_output(context, threads, output);
+        } else {
+            self.locate_deltas(id, &threads[id], connection, ranges);
+        }
         Ok(())
     }
 

@@ -36,8 +36,11 @@ pub(super) struct DownloadContext<'a> {
 }
 
 impl DownloadContext<'_> {
-    pub fn has_credit(&self) -> bool {
-        self.credits.has_credit(&self.download.credit)
+    pub fn has_credit(&self, stream: Stream) -> bool {
+        match stream {
+            Stream::Transcripts => self.credits.has_credit(&self.download.credit),
+            _ => self.credits.has_reserved_credit(&self.download.credit),
+        }
     }
 
     /// Sends `frame`, whose payload has `byte_count` bytes.

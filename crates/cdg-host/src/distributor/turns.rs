@@ -123,7 +123,7 @@ impl DownloadContext<'_> {
         while let Some((stream, offset)) = self
             .download
             .select_stream(self.thread)
-            .filter(|_| self.has_credit())
+            .filter(|&(stream, _)| self.has_credit(stream))
         {
             if self.skip_own_range(stream, offset) {
                 continue;

@@ -78,8 +78,8 @@ pub(super) struct Bandwidth {
     flows: BTreeMap<Flow, FlowState>,
     /// The time at which each queue is empty.
     idle_times: BTreeMap<Queue, Duration>,
-    /// The writes between nodes and clients. The events of one flow and instant share one.
-    pub client_write_count: u64,
+    /// The writes between each node and clients. The events of one flow and instant share one.
+    pub client_write_counts: BTreeMap<NodeId, u64>,
 }
 
 impl Bandwidth {
@@ -91,7 +91,7 @@ impl Bandwidth {
             one_way_delay,
             flows: BTreeMap::new(),
             idle_times: BTreeMap::new(),
-            client_write_count: 0,
+            client_write_counts: BTreeMap::new(),
         }
     }
 
@@ -106,7 +106,9 @@ impl Bandwidth {
         let state = self.flows.entry(flow).or_default();
         state.unsent.push_back((byte_count, event));
         let is_new_write = state.last_write_time.replace(scheduler.now) != Some(scheduler.now);
-        self.client_write_count += u64::from(is_new_write && !matches!(flow, Flow::Peer { .. }));
+        if let Flow::Upload(node, _) | Flow::Download(node, _) = flow {
+            *self.client_write_counts.entry(node).or_default() += u64::from(is_new_write);
+        }
         while self.send_segment(scheduler, flow) {}
     }
 

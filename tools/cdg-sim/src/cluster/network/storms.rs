@@ -11,7 +11,7 @@ use std::time::Duration;
 use cdg_delta::{Chunk, FileId, Operation, Role, Run, RunBody, RunHeader, SpliceWriter};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_host::ConnectionId;
-use cdg_node::NodeConfig;
+use cdg_node::{NodeConfig, NodeId};
 use cdg_sync::{
     ClientConfig, ClientOutput, MemoryStore, ReplicaStore, SocketId, SyncClient, SyncError, Until,
 };
@@ -73,8 +73,8 @@ struct Outcome {
     uploaded_bytes: u64,
     refusal_count: u64,
     remote_validation_count: u64,
-    /// The socket writes between nodes and replicas, until the last acknowledgement.
-    write_count: u64,
+    /// The socket writes between each node and replicas, until the last acknowledgement.
+    write_counts: BTreeMap<NodeId, u64>,
     /// What the nodes have sent to replicas.
     downloaded_bytes: u64,
     /// The part of that from the nodes that have received uploads.
@@ -368,7 +368,7 @@ fn run_storm_in_threads(
         }
         if is_uploading {
             (outcome.acknowledged_ms, outcome.ready_ms) = (elapsed_ms, elapsed_ms);
-            outcome.write_count = bandwidth.client_write_count;
+            (outcome.write_counts).clone_from(&bandwidth.client_write_counts);
         } else if storm.ends_with_uploads {
             break;
         } else if replicas

@@ -219,6 +219,7 @@ const OVERLAPPING_STORM: Storm = Storm {
 
 fn scale_window(config: &mut NodeConfig) {
     config.host.download_window_bytes = 3 << 20;
+    config.host.max_pending_bytes = 24 << 20;
 }
 
 #[test]
@@ -255,11 +256,14 @@ fn host_replaces_a_failed_follower_as_the_source_of_the_caches() {
         },
     ];
     for (index, inject_fault) in faults.into_iter().enumerate() {
-        for fault_ms in [healthy.acknowledged_ms / 2, healthy.acknowledged_ms + 50] {
+        let fault_times = [healthy.acknowledged_ms / 2, healthy.acknowledged_ms + 50];
+        for (fault_ms, follower_index) in fault_times.into_iter().flat_map(|ms| [(ms, 0), (ms, 1)])
+        {
             let outcome = run_faulty_storm(storm, CACHE_COUNT, scale_window, fault_ms, |cluster| {
                 let host = find_host(cluster);
-                let follower = (cluster.list_nodes().into_iter()).rfind(|&node| node != host);
-                inject_fault(cluster, follower.unwrap())
+                let mut followers = cluster.list_nodes();
+                followers.retain(|&node| node != host);
+                inject_fault(cluster, followers[follower_index])
             });
             let description =
                 format!("fault {index} at {fault_ms} ms: {outcome:?}; healthy {healthy:?}");
@@ -315,8 +319,10 @@ fn busy_host_batches_the_references_of_each_session() {
         run_storm(storm, 0, |_| {}),
     );
     println!("{cached:?}; direct {direct:?}");
+    // The host and the caches' source share the writes of the cached storm.
+    let direct_count = direct.write_counts.values().sum();
     assert!(
-        cached.write_count < direct.write_count,
+        (cached.write_counts.values()).all(|&count| count < direct_count),
         "{cached:?}; direct {direct:?}"
     );
 }
