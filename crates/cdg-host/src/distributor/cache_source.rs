@@ -4,10 +4,36 @@
 //! a busy host limits the uploads, so a follower serves them then, until there is evidence against it.
 //! See `journal/storm-overlap.md`.
 
-/// A follower has failed if no client has received the entries that were delegated this long ago.
-const LAG_TIMEOUT_MS: u64 = 600;
+use cdg_wire::{Delegation, DownloadPosition, Stream};
+
+/// A follower has failed if no client has received what was delegated this long ago: entries while the host
+/// is busy, and either stream afterwards.
+const BUSY_LAG_TIMEOUT_MS: u64 = 600;
+const LAG_TIMEOUT_MS: u64 = 2000;
 /// The source is selected again after this time without a delegation.
 const IDLE_TIMEOUT_MS: u64 = 5000;
+
+/// The progress of the fastest client in one stream.
+#[derive(Default)]
+struct StreamProgress {
+    delegated_offset: u64,
+    received_offset: u64,
+    /// An earlier `delegated_offset`, and the time by which `received_offset` must reach it.
+    deadline: Option<(u64, u64)>,
+}
+
+impl StreamProgress {
+    /// Returns whether the deadline has passed. Once it is met, the next one follows after `timeout_ms`.
+    fn poll_lag(&mut self, now_ms: u64, timeout_ms: u64) -> bool {
+        (self.deadline).take_if(|(offset, _)| *offset <= self.received_offset);
+        self.delegated_offset > self.received_offset
+            && now_ms
+                >= (self
+                    .deadline
+                    .get_or_insert((self.delegated_offset, now_ms + timeout_ms)))
+                .1
+    }
+}
 
 #[derive(Default)]
 pub(super) struct CacheSource {
@@ -17,10 +43,8 @@ pub(super) struct CacheSource {
     last_delegation_ms: u64,
     /// The greatest end offset that the host has delegated to itself.
     host_end_offset: u64,
-    /// The greatest entry offset that a client has reported.
-    received_offset: u64,
-    /// The end offset and the deadline of the oldest delegation beyond `received_offset`.
-    pending_delegation: Option<(u64, u64)>,
+    entries: StreamProgress,
+    transcripts: StreamProgress,
 }
 
 impl CacheSource {
@@ -28,33 +52,38 @@ impl CacheSource {
         self.follower_address.as_ref()
     }
 
-    /// Returns the follower for a delegation up to `end_offset`, or `None` for the host. `candidate` is a
+    /// Returns the follower for `delegation`, or `None` for the host. `candidate` is a
     /// follower if the host is busy.
     pub fn select_follower(
         &mut self,
         now_ms: u64,
-        end_offset: u64,
+        delegation: Delegation,
         candidate: Option<&String>,
     ) -> Option<&String> {
         if now_ms >= std::mem::replace(&mut self.last_delegation_ms, now_ms) + IDLE_TIMEOUT_MS {
             (self.follower_address, self.has_follower_failed) = (None, false);
-            self.pending_delegation = None;
+            (self.entries, self.transcripts) = Default::default();
         }
         if self.follower_address.is_none() && !self.has_follower_failed {
             self.follower_address = candidate.cloned();
         }
-        if self.follower_address.is_none() {
-            self.host_end_offset = self.host_end_offset.max(end_offset);
-        } else if candidate.is_some() && end_offset > self.received_offset {
-            (self.pending_delegation).get_or_insert((end_offset, now_ms + LAG_TIMEOUT_MS));
-        }
+        let offset = match (&self.follower_address, delegation.stream) {
+            (None, _) => &mut self.host_end_offset,
+            (Some(_), Stream::Transcripts) => &mut self.transcripts.delegated_offset,
+            (Some(_), _) => &mut self.entries.delegated_offset,
+        };
+        *offset = delegation.end_offset.max(*offset);
         self.follower_address.as_ref()
     }
 
-    /// Records that a client with a cache has the entries before `entry_offset`.
-    pub fn record_position(&mut self, entry_offset: u64) {
-        self.received_offset = self.received_offset.max(entry_offset);
-        (self.pending_delegation).take_if(|(end_offset, _)| *end_offset <= entry_offset);
+    /// Records that a client with a cache has reached `position`.
+    pub fn record_position(&mut self, position: &DownloadPosition) {
+        for (progress, offset) in [
+            (&mut self.entries, position.entry_offset),
+            (&mut self.transcripts, position.transcript_offset),
+        ] {
+            progress.received_offset = progress.received_offset.max(offset);
+        }
     }
 
     /// Records a fetch from the host. Its client may ignore the follower's address, or not reach it.
@@ -69,12 +98,18 @@ impl CacheSource {
     }
 
     /// Returns true once if the host replaces the follower. `followers` are the healthy ones.
-    pub fn poll_fallback(&mut self, now_ms: u64, followers: &[String]) -> bool {
+    pub fn poll_fallback(&mut self, now_ms: u64, is_busy: bool, followers: &[String]) -> bool {
         let Some(address) = &self.follower_address else {
             return false;
         };
         self.has_follower_failed |= !followers.contains(address)
-            || (self.pending_delegation).is_some_and(|(_, deadline_ms)| deadline_ms <= now_ms);
+            || match is_busy {
+                true => self.entries.poll_lag(now_ms, BUSY_LAG_TIMEOUT_MS),
+                false => {
+                    self.entries.poll_lag(now_ms, LAG_TIMEOUT_MS)
+                        || self.transcripts.poll_lag(now_ms, LAG_TIMEOUT_MS)
+                }
+            };
         (self.follower_address)
             .take_if(|_| self.has_follower_failed)
             .is_some()

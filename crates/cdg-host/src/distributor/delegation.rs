@@ -140,11 +140,8 @@ impl Distributor {
                 && *experiment::FOLLOWER_SOURCE > 0
                 && thread.sessions.len() as u64 >= MIN_SHARING_SESSION_COUNT;
             let candidate = route.followers.last().filter(|_| is_storm);
-            address = (audience.cache_source).select_follower(
-                context.now_ms,
-                delegation.end_offset,
-                candidate,
-            );
+            address =
+                (audience.cache_source).select_follower(context.now_ms, delegation, candidate);
             if stream == Stream::Transcripts {
                 source.cached_transcript_offset = delegation.end_offset;
             }
@@ -190,7 +187,11 @@ impl Distributor {
             return;
         };
         let followers = &context.shards[thread.shard].route.followers;
-        let has_failed = (audience.cache_source).poll_fallback(context.now_ms, followers);
+        let has_failed = (audience.cache_source).poll_fallback(
+            context.now_ms,
+            context.admission.is_busy(),
+            followers,
+        );
         let has_follower = audience.cache_source.get_follower_address().is_some();
         let may_defer = has_follower && is_receiving_backlog(context, thread);
         for &connection in &thread.sessions {

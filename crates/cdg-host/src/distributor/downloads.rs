@@ -191,7 +191,7 @@ impl Distributor {
         if download.source.has_cache {
             let id = download.thread;
             let source = &mut self.get_audience(id).cache_source;
-            source.record_position(position.entry_offset);
+            source.record_position(position);
             if has_failed {
                 source.record_failure();
                 self.update_cached_downloads(context, threads, id);
