@@ -100,6 +100,9 @@ struct PendingBlock {
     /// The caches that have not been tried.
     route: BlockRoute,
     source: Option<ConnectionId>,
+    /// Whether a replica has been the source. Other caches may wait for this one then, and a route from
+    /// another node could lead to them.
+    is_root: bool,
     /// When `source` was chosen.
     start_ms: u64,
 }
@@ -304,7 +307,9 @@ impl Cache {
             is_prefetch,
         });
         if pending.waiters.len() == 1 || (pending.source.is_none() && state.is_replica) {
-            pending.route = route;
+            if !pending.is_root {
+                pending.route = route;
+            }
             self.select_source(id);
         }
     }
@@ -372,7 +377,7 @@ impl Cache {
                 },
             );
         } else if let Some(waiter) = self.select_replica(&mut pending.waiters, |_| true) {
-            pending.source = Some(waiter.connection);
+            (pending.source, pending.is_root) = (Some(waiter.connection), true);
             if !std::mem::replace(&mut waiter.is_asked, true) {
                 self.send_frame(waiter.connection, CacheFrame::Fill(id));
             }
