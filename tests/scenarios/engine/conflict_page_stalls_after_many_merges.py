@@ -18,7 +18,7 @@ from support.directories import THREAD
 from support.replicas import Replica
 from support.resource_usage import get_cpu_s
 
-SUBAGENT_COUNT, BATCH_SIZE, MAX_CPU_TIME_MS = 3000, 100, 1000
+SUBAGENT_COUNT, BATCH_SIZE, MAX_CPU_TIME_MS = 3000, 100, 400
 IS_APPENDED = "appended" in sys.argv and not IS_CONTROL
 BASE_TEXT = "import os\n\n" + "".join(
     f"def get_{index}():\n    pass\n    return {index}\n\n" for index in range(SUBAGENT_COUNT)

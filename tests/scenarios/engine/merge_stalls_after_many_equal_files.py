@@ -15,7 +15,7 @@ from support.resource_usage import get_cpu_s
 
 BATCH_SIZE, EARLY_COUNT, LATE_COUNT = 50, 150, 600
 # A linear cost grows by 4.6 between the two batches. Less than MIN_CPU_TIME_MS a merge is no stall.
-MAX_RATIO, MIN_CPU_TIME_MS = 8, 20
+MAX_RATIO, MIN_CPU_TIME_MS = 8, 10
 
 
 def list_requests(index, base_version):
