@@ -43,7 +43,7 @@ No window, piece size or congestion control changes. Larger windows gain only wi
 and stays 0.5 s above the target. It needs a new peer message, and so the round's one new format, and a log that names bytes which a new host may lack. Sending to one follower first gains as much without a format,
 but leaves the third copy up to 186 MB behind. A crash of the host would then stop all commits until it has caught up.
 
-What remains is to take the downloads off the host's link ([storm-overlap.md](storm-overlap.md)), and to keep the prefault off the cores until the backlog is compressed.
+What remains is to take the downloads off the host's link, and to keep the prefault off the cores until the backlog is compressed.
 
 ## What stands in the way
 
