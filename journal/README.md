@@ -98,6 +98,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 ## Working directories
 
 - [Admission: which new files are recorded](admission.md)
+- [Telling a moved ignored file from the source of a build's output](ignored-copies.md)
 - [One commit imported by several checkouts](concurrent-imports.md)
 - [Turning a saved file into splices](diffing-saved-files.md)
 - [One edit that two directories record](duplicate-edits.md)

@@ -6,8 +6,8 @@ With --control, the key is not replaced, and the placeholder stays.
 """
 
 # /// cases
-# rewritten = { duration_s = 6, failure = 'got ..config/deploy.key..' }
-# namesake = { duration_s = 5, failure = 'got ..config/staging.key..' }
+# rewritten = { duration_s = 6 }
+# namesake = { duration_s = 5 }
 # ///
 
 import sys

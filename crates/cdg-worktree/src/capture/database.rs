@@ -148,15 +148,23 @@ impl Database {
         self.query_row(sql, [key], |row| remove_checksum(key, row.get(0)?))
     }
 
+    pub(super) fn get_bytes(&self, key: &str) -> Result<Option<Vec<u8>>> {
+        self.query_blob("SELECT value FROM properties WHERE key = ?", key)
+    }
+
     pub fn get_value<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
-        let bytes = self.query_blob("SELECT value FROM properties WHERE key = ?", key)?;
+        let bytes = self.get_bytes(key)?;
         bytes.map(|bytes| decode_json(&bytes, key)).transpose()
     }
 
     pub fn set_value(&self, key: &str, value: &impl Serialize) -> Result<()> {
+        self.set_bytes(key, encode_json(value))
+    }
+
+    pub(super) fn set_bytes(&self, key: &str, bytes: Vec<u8>) -> Result<()> {
         let sql = "INSERT INTO properties VALUES (?1, ?2)
                    ON CONFLICT DO UPDATE SET value = ?2 WHERE value != ?2";
-        self.execute(sql, params![key, append_checksum(key, encode_json(value))])
+        self.execute(sql, params![key, append_checksum(key, bytes)])
     }
 
     pub fn remove_value(&self, key: &str) -> Result<()> {

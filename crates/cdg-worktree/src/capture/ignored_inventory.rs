@@ -12,18 +12,20 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::Capture;
-use super::sketches::{ContentHashes, Sketch};
+use super::sketches::{MAX_FILTERED_BYTES, Sketch, WindowFilter};
 use crate::clock::get_time_ms;
-use crate::disk::handle::Metadata;
-use crate::disk::join_path;
+use crate::disk::handle::{Metadata, get_time_resolution_ms};
 use crate::disk::scan::Scan;
+use crate::disk::{join_path, split_path};
 use crate::error::Result;
 
 const INVENTORY_KEY: &str = "ignored_inventory";
 /// These bound what the inventory adds to each full scan. The ignored directories share them equally.
 const MAX_DIRECTORY_COUNT: usize = 256;
 const MAX_NAME_COUNT: usize = 2048;
-/// A younger file is known only by its name, because a generator may be staging it.
+/// The total size of the files that have a filter.
+const MAX_TOTAL_FILTERED_BYTES: u64 = 16 << 20;
+/// Only the name of a younger file makes a new file suspect, because a generator may be staging it.
 const MIN_FILE_AGE_MS: u64 = 1000;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -32,6 +34,12 @@ struct Listing {
     fingerprint: u64,
     files: BTreeMap<String, Sketch>,
     subdirectories: Vec<String>,
+    /// The files that have not yet been unchanged for [`MIN_FILE_AGE_MS`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    young_names: BTreeSet<String>,
+    /// The filters of the files that were read again, which are not saved yet.
+    #[serde(skip)]
+    new_filters: BTreeMap<String, Option<WindowFilter>>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -40,55 +48,95 @@ pub(super) struct IgnoredInventory {
     listings: BTreeMap<String, Listing>,
 }
 
-/// The name and sketch of each file that has left an ignored directory.
-pub(super) struct RemovedFiles(Vec<(String, Sketch)>);
+/// A file that has left an ignored directory.
+pub(super) struct RemovedFile {
+    pub path: String,
+    pub sketch: Sketch,
+    pub may_be_staged: bool,
+    /// `None` if the file has none, or it is not loaded.
+    pub filter: Option<WindowFilter>,
+}
 
-impl RemovedFiles {
-    /// Returns whether one of them has the name of the file at `path`, or similar content. One that
-    /// cannot be read may be any.
-    pub fn may_include(&self, path: &Path) -> bool {
-        if self.0.is_empty() {
-            return false;
+impl RemovedFile {
+    pub fn has_name_of(&self, path: &str) -> bool {
+        split_path(&self.path).1 == split_path(path).1
+    }
+}
+
+fn format_filter_key(path: &str) -> String {
+    format!("ignored_filter/{path}")
+}
+
+impl Listing {
+    /// Adds the file `name` of `directory`. A filter takes its size from `filter_budget_bytes`.
+    fn add_file(
+        &mut self,
+        directory: &Path,
+        (name, metadata): (String, fs::Metadata),
+        old: Option<&Self>,
+        filter_budget_bytes: &mut u64,
+    ) {
+        let old_sketch = old.and_then(|old| old.files.get(&name));
+        let change_time_ms = metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000;
+        let age_ms = change_time_ms.abs_diff(get_time_ms() as i64);
+        if age_ms < MIN_FILE_AGE_MS
+            && (old_sketch.is_none() || old.is_some_and(|old| old.young_names.contains(&name)))
+        {
+            self.young_names.insert(name.clone());
         }
-        let Ok(content) = ContentHashes::read(path) else {
-            return true;
-        };
-        (self.0.iter()).any(|(name, sketch)| path.ends_with(name) || content.resembles(sketch))
+        let needs_filter = metadata.len() <= MAX_FILTERED_BYTES.min(*filter_budget_bytes);
+        *filter_budget_bytes -= if needs_filter { metadata.len() } else { 0 };
+        if let Some(sketch) = old_sketch.filter(|sketch| sketch.is_current(&metadata)) {
+            let new_filter = old.and_then(|old| old.new_filters.get(&name));
+            (self.new_filters).extend(new_filter.map(|filter| (name.clone(), filter.clone())));
+            self.files.insert(name, sketch.clone());
+            return;
+        }
+        let is_stable = age_ms > get_time_resolution_ms(metadata.ctime_nsec() == 0);
+        let (sketch, filter) =
+            Sketch::read(&directory.join(&name), &metadata, needs_filter, is_stable);
+        self.new_filters.insert(name.clone(), filter);
+        self.files.insert(name, sketch);
     }
 }
 
 /// Returns `None` for a directory that is absent or cannot be read.
-fn read_listing(path: &Path, old: Option<&Listing>, max_name_count: usize) -> Option<Listing> {
+fn read_listing(
+    path: &Path,
+    old: Option<&Listing>,
+    max_name_count: usize,
+    filter_budget_bytes: &mut u64,
+) -> Option<Listing> {
     let metadata = Metadata::read(path).ok().filter(Metadata::is_directory)?;
-    let fingerprint = metadata.get_stable_fingerprint(get_time_ms()).0;
-    if let Some(old) = old.filter(|old| fingerprint != 0 && old.fingerprint == fingerprint) {
-        return Some(old.clone());
-    }
     let mut listing = Listing {
-        fingerprint,
+        fingerprint: metadata.get_stable_fingerprint(get_time_ms()).0,
         ..Listing::default()
     };
-    for entry in fs::read_dir(path).ok()?.flatten().take(max_name_count) {
-        let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata()) else {
-            continue;
-        };
-        if metadata.is_dir() {
-            listing.subdirectories.push(name);
-        } else {
-            let old = old.and_then(|old| old.files.get(&name));
-            let change_time_ms = metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000;
-            if old.is_none_or(|old| *old == Sketch::default())
-                && change_time_ms.abs_diff(get_time_ms() as i64) < MIN_FILE_AGE_MS
-            {
-                listing.fingerprint = 0;
-                listing.files.insert(name, Sketch::default());
-                continue;
+    // A write in place does not change the directory, so each file is inspected in any case.
+    let mut files = Vec::new();
+    if let Some(old) =
+        old.filter(|old| old.fingerprint != 0 && old.fingerprint == listing.fingerprint)
+    {
+        listing.subdirectories.clone_from(&old.subdirectories);
+        for name in old.files.keys() {
+            match path.join(name).symlink_metadata() {
+                Ok(metadata) => files.push((name.clone(), metadata)),
+                Err(_) => listing.fingerprint = 0,
             }
-            let sketch = Sketch::update(old, &entry.path(), &metadata);
-            listing.files.insert(name, sketch);
         }
+    } else {
+        for entry in fs::read_dir(path).ok()?.flatten().take(max_name_count) {
+            match (entry.file_name().into_string(), entry.metadata()) {
+                (Ok(name), Ok(metadata)) if metadata.is_dir() => listing.subdirectories.push(name),
+                (Ok(name), Ok(metadata)) => files.push((name, metadata)),
+                _ => {}
+            }
+        }
+        listing.subdirectories.sort_unstable();
     }
-    listing.subdirectories.sort_unstable();
+    for file in files {
+        listing.add_file(path, file, old, filter_budget_bytes);
+    }
     Some(listing)
 }
 
@@ -97,13 +145,17 @@ impl IgnoredInventory {
     fn add_tree(&mut self, root: &Path, directory: &str, old: &Self, share_count: usize) {
         let mut pending_paths = VecDeque::from([directory.to_owned()]);
         let mut name_count = MAX_NAME_COUNT / share_count;
+        let mut filter_budget_bytes = MAX_TOTAL_FILTERED_BYTES / share_count as u64;
         for _ in 0..MAX_DIRECTORY_COUNT / share_count {
             let Some(path) = pending_paths.pop_front().filter(|_| name_count > 0) else {
                 return;
             };
-            if let Some(listing) =
-                read_listing(&root.join(&path), old.listings.get(&path), name_count)
-            {
+            if let Some(listing) = read_listing(
+                &root.join(&path),
+                old.listings.get(&path),
+                name_count,
+                &mut filter_budget_bytes,
+            ) {
                 name_count =
                     name_count.saturating_sub(listing.files.len() + listing.subdirectories.len());
                 pending_paths.extend(
@@ -151,7 +203,7 @@ impl IgnoredInventory {
         }
     }
 
-    pub fn list_removed_files(&self, root: &Path) -> RemovedFiles {
+    pub fn list_removed_files(&self, root: &Path) -> Vec<RemovedFile> {
         let mut files = Vec::new();
         for (path, listing) in &self.listings {
             let directory = root.join(path);
@@ -162,9 +214,14 @@ impl IgnoredInventory {
             }
             let removed = (listing.files.iter())
                 .filter(|(name, _)| directory.join(name).symlink_metadata().is_err());
-            files.extend(removed.map(|(name, sketch)| (name.clone(), sketch.clone())));
+            files.extend(removed.map(|(name, sketch)| RemovedFile {
+                path: join_path(path, name),
+                sketch: sketch.clone(),
+                may_be_staged: listing.young_names.contains(name),
+                filter: None,
+            }));
         }
-        RemovedFiles(files)
+        files
     }
 }
 
@@ -177,7 +234,30 @@ impl Capture {
         Ok(self.database.get_value(INVENTORY_KEY)?.unwrap_or_default())
     }
 
+    pub(super) fn load_window_filter(&self, path: &str) -> Result<Option<WindowFilter>> {
+        Ok((self.database.get_bytes(&format_filter_key(path))?).map(WindowFilter))
+    }
+
+    /// Call this inside a database transaction.
     pub(super) fn save_ignored_inventory(&self, inventory: &IgnoredInventory) -> Result<()> {
+        for (directory, old) in self.load_ignored_inventory()?.listings {
+            let new = inventory.listings.get(&directory);
+            for name in old.files.keys() {
+                if new.is_none_or(|new| !new.files.contains_key(name)) {
+                    (self.database)
+                        .remove_value(&format_filter_key(&join_path(&directory, name)))?;
+                }
+            }
+        }
+        for (directory, listing) in &inventory.listings {
+            for (name, filter) in &listing.new_filters {
+                let key = format_filter_key(&join_path(directory, name));
+                match filter {
+                    Some(filter) => self.database.set_bytes(&key, filter.0.clone())?,
+                    None => self.database.remove_value(&key)?,
+                }
+            }
+        }
         self.database.set_value(INVENTORY_KEY, inventory)
     }
 }

@@ -193,19 +193,12 @@ impl Capture {
             };
             all_facts.insert(path.clone(), facts);
         }
-        if (all_facts.values())
-            .any(|facts| facts.naming.is_none() && facts.provenance == Provenance::Unknown)
-        {
-            let removed_files =
-                (self.load_ignored_inventory()?).list_removed_files(self.layout.get_root());
-            // A build's output has the name and the text of its source, which may be the file that has moved.
-            let moved_names =
-                HashSet::<_>::from_iter(scan.list_removals().map(|(path, _)| split_path(path).1));
-            for (path, facts) in &mut all_facts {
-                facts.has_private_removal |= facts.provenance == Provenance::Unknown
-                    && !moved_names.contains(split_path(path).1)
-                    && removed_files.may_include(&self.layout.get_root().join(path));
-            }
+        let unknown_paths = Vec::from_iter(all_facts.iter().filter_map(|(path, facts)| {
+            (facts.naming.is_none() && facts.provenance == Provenance::Unknown)
+                .then_some(path.clone())
+        }));
+        for path in self.select_private_copies(scan, &unknown_paths)? {
+            (all_facts.entry(path.to_owned()).or_default()).has_private_removal = true;
         }
         all_facts.extend(index.ignored_moves.iter().map(|path| {
             let facts = PathFacts {

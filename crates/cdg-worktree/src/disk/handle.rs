@@ -89,13 +89,18 @@ impl Metadata {
     /// A second write within the timestamp resolution would leave the metadata unchanged, so a
     /// recently written file gets the default fingerprint and is read again by the next scan.
     pub fn get_stable_fingerprint(&self, scan_time_ms: u64) -> Fingerprint {
-        let resolution_ms = if self.0.st_ctime_nsec == 0 { 2000 } else { 20 };
+        let resolution_ms = get_time_resolution_ms(self.0.st_ctime_nsec == 0);
         if self.get_change_time_ms() + resolution_ms < scan_time_ms {
             self.get_fingerprint()
         } else {
             Fingerprint::default()
         }
     }
+}
+
+/// Returns the time within which a second write may leave a file's change time unchanged.
+pub fn get_time_resolution_ms(lacks_nanoseconds: bool) -> u64 {
+    if lacks_nanoseconds { 2000 } else { 20 }
 }
 
 pub struct DirectoryHandle(File);
