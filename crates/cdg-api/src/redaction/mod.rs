@@ -13,7 +13,7 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result, ensure};
 use cdg_client::{Replica, Store, get_default_author};
-use cdg_core::Occurrences;
+use cdg_core::{Occurrences, SearchGap};
 use cdg_server::redaction::ThreadReport;
 use cdg_wire::ThreadName;
 use cdg_worktree::{Layout, QUARANTINE_ADVICE, Worktree};
@@ -83,8 +83,25 @@ impl Redactor<'_> {
         if project_text.is_some() && !self.request.is_detached {
             self.announce_threads(name.get_project(), &threads);
         }
-        let mut threads = self.redact_stored_threads(threads)?;
         let layout = layout.filter(|_| !self.request.is_dry_run);
+        // The erasure must not depend on the directory. Without this list, no file is released.
+        let quarantined_paths = layout.as_ref().and_then(|layout| {
+            let mut worktree = Worktree::open(Layout::discover(layout.get_root()).ok()?).ok()?;
+            worktree.list_quarantined_paths().ok()
+        });
+        let mut threads = self.redact_stored_threads(threads)?;
+        match quarantined_paths {
+            Some(paths) => (self.erased_replacement_paths).retain(|path| !paths.contains(path)),
+            None => self.erased_replacement_paths.clear(),
+        }
+        if !self.erased_replacement_paths.is_empty()
+            && let Some((layout, thread)) = layout.as_ref().zip(threads.first_mut())
+        {
+            let result = self.record_own_replacements(layout);
+            self.report_error(name.as_str(), result);
+            self.sync_thread(thread);
+            self.report_sync_failure(thread);
+        }
         self.update_files(layout.as_ref());
         let mut has_fingerprint = false;
         if let Some(text) = project_text {
@@ -136,6 +153,17 @@ impl Redactor<'_> {
         self.sync_thread(thread);
         self.report_sync_failure(thread);
         Ok(true)
+    }
+
+    /// Records again what the replacements of the directory `layout` have reused of an erased copy.
+    fn record_own_replacements(&self, layout: &Layout) -> Result<()> {
+        let mut worktree = Worktree::open(Layout::discover(layout.get_root())?)?;
+        // This erases the other copies on disk, and quarantines the files with a remnant.
+        worktree.update_files()?;
+        for path in &self.erased_replacement_paths {
+            worktree.release_quarantined_file(path)?;
+        }
+        Ok(worktree.get_store().flush()?)
     }
 
     fn update_files(&mut self, layout: Option<&Layout>) {
@@ -266,14 +294,20 @@ impl Redactor<'_> {
         mut found: Occurrences,
     ) -> Result<()> {
         let store = &thread.store;
+        let mut has_erased_replacement =
+            (found.gaps.iter()).any(|gap| matches!(gap, SearchGap::ErasedReplacement { .. }));
         if self.request.get_text().is_none() {
             (found.redaction).exclude_blob_ranges(&self.reused_blob_ranges);
         } else if found.exclude_reused_ranges(&self.reused_blob_ranges, &self.blob_ranges) {
-            self.report.failures.push(format!(
-                "replacements reuse every character of an imported copy, so only those of thread {:?} keep \
-                 theirs; the others get placeholders, and git has the imported text",
-                store.get_thread()
-            ));
+            has_erased_replacement = true;
+            self.report.failures.push(
+                "replacements reuse every character of an imported copy, so they get placeholders; the \
+                 checkout that wrote one keeps it, and `cdg add` records it there"
+                    .to_owned(),
+            );
+        }
+        if has_erased_replacement && is_current {
+            (self.erased_replacement_paths).extend(found.paths.iter().map(ToString::to_string));
         }
         self.blob_ranges.extend(&found.redaction.blob_ranges);
         let report = ThreadReport::new(store.get_thread(), &found);

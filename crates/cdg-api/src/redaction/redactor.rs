@@ -16,6 +16,9 @@ pub(super) struct Redactor<'a> {
     pub blob_ranges: BTreeSet<BlobRange>,
     /// See [`cdg_core::Occurrences::reused_blob_ranges`].
     pub reused_blob_ranges: Vec<BlobRange>,
+    /// The files of the current thread in which a replacement may have lost its reused characters.
+    /// The current directory records those again.
+    pub erased_replacement_paths: BTreeSet<String>,
     pub report: Report,
 }
 
@@ -28,6 +31,7 @@ impl<'a> Redactor<'a> {
             notify,
             blob_ranges: BTreeSet::new(),
             reused_blob_ranges: Vec::new(),
+            erased_replacement_paths: BTreeSet::new(),
             report,
         }
     }

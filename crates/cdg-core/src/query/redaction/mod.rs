@@ -89,8 +89,8 @@ pub struct Occurrences {
 
 impl Occurrences {
     /// Omits from the redaction the `reused_ranges` of all threads, which include this one's. A copy
-    /// that would then stay whole keeps only what this thread has reused, unless `erased_ranges`
-    /// has a part of it. Returns whether there is such a copy.
+    /// that would then stay whole is erased entirely, unless `erased_ranges` has a part of it, so that
+    /// each checkout finds the remnant of its replacement. Returns whether there is such a copy.
     pub fn exclude_reused_ranges(
         &mut self,
         reused_ranges: &[BlobRange],
@@ -119,12 +119,14 @@ impl Occurrences {
             let kept = subtract_ranges(&kept.remove(blob).unwrap_or_default(), &erased);
             *copies = list_covered_ranges(copies, kept);
         }
-        let is_in_whole_copy = |range: &mut BlobRange| {
-            range.is_text
-                && (whole_copies.get(&range.blob).into_iter().flatten())
-                    .any(|copy| copy.contains(&range.offset))
-        };
-        let required = Vec::from_iter(self.redaction.blob_ranges.extract_if(.., is_in_whole_copy));
+        let required = Vec::from_iter(whole_copies.iter().flat_map(|(&blob, copies)| {
+            copies.iter().map(move |copy| BlobRange {
+                blob,
+                is_text: true,
+                offset: copy.start,
+                length: copy.len() as u32,
+            })
+        }));
         self.redaction.exclude_blob_ranges(reused_ranges);
         self.redaction.blob_ranges.extend(&required);
         self.redaction.blob_ranges.sort_unstable();
@@ -167,7 +169,7 @@ pub enum SearchGap {
     )]
     ImportedFragment(Arc<str>),
     #[error(
-        "file {path:?} on branch {branch:?} gets placeholders in the value that replaced the text, because other replacements keep all its other characters; git has the imported text"
+        "file {path:?} on branch {branch:?} gets placeholders in the value that replaced the text, because other replacements reuse all its other characters; the checkout that wrote the value keeps it, and `cdg add` records it there"
     )]
     ErasedReplacement { path: Arc<str>, branch: Arc<str> },
 }

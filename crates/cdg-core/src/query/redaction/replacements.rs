@@ -32,8 +32,8 @@ pub(super) fn get_min_fragment_length(scalar_count: usize) -> usize {
 
 /// Lists those of `copies` that `kept` covers entirely.
 ///
-/// A blob that kept a whole copy could never be served again, so the replacement that would complete one
-/// keeps nothing of it.
+/// A blob that kept a whole copy could never be served again, so no replacement keeps anything of it.
+/// A checkout would take a part that is erased alone for a whole secret, and overwrite it.
 pub(super) fn list_covered_ranges(
     copies: &[Range<u32>],
     mut kept: Vec<Range<u32>>,
@@ -207,6 +207,7 @@ impl<S: Source> Document<S> {
         let (_, states) = self.list_edited_files(|_, record| files.contains(&record.id))?;
         let mut reused = Selection::default();
         for state in &states {
+            let mut erased_copies = Vec::new();
             for &(ref branch, clock) in &heads {
                 let result = self.map_weave(state, &[clock], |index, weave, _| {
                     let (graph, file) = (&index.graph, state.entry.file);
@@ -239,10 +240,19 @@ impl<S: Source> Document<S> {
                             .filter(|(other, _)| *other == key)
                             .map(|(_, part)| part.clone()),
                     );
-                    for copy in
-                        list_covered_ranges(selection.0.get(&key).map_or(&[], Vec::as_slice), kept)
-                    {
-                        parts.retain(|(other, part)| *other != key || !copy.contains(&part.start));
+                    kept.extend_from_slice(&erased_copies);
+                    erased_copies =
+                        list_covered_ranges(selection.0.get(&key).map_or(&[], Vec::as_slice), kept);
+                    if let Some(ranges) = reused.0.get_mut(&key) {
+                        join_ranges(ranges);
+                        *ranges = subtract_ranges(ranges, &erased_copies);
+                    }
+                    let part_count = parts.len();
+                    parts.retain(|(other, part)| {
+                        *other != key
+                            || !erased_copies.iter().any(|copy| copy.contains(&part.start))
+                    });
+                    if parts.len() < part_count {
                         gaps.insert(SearchGap::ErasedReplacement {
                             path: state.entry.path.clone(),
                             branch: branch.clone(),
