@@ -1,20 +1,26 @@
 """A removal by `git rm` or `rm` is its caller's, also if an unmerged git branch removes that file.
 
-git_rm: An agent runs `git rm`. rm: It runs `rm` and `git status`. `cdg revert` must restore the
-file. With --control, the unmerged branch removes another file.
+git_rm: An agent runs `git rm`. rm: It runs `rm` and `git status`. commit: It also commits.
+`cdg revert` must restore the file. With --control, the unmerged branch removes another file.
 """
 
 # /// cases
-# git_rm = { duration_s = 2, failure = 'got status 0, old.py is missing' }
-# rm = { duration_s = 2, failure = 'got status 0, old.py is missing' }
+# git_rm = { duration_s = 2 }
+# rm = { duration_s = 2 }
+# commit = { duration_s = 2 }
+# "git_rm watcher" = { duration_s = 3 }
 # ///
 
 import sys
 
 from support.case import IS_CONTROL, run_check
-from support.directories import THREAD, create_repository
+from support.directories import THREAD, create_repository, start_cluster
 
-COMMANDS = {"git_rm": "git rm -q old.py", "rm": "rm old.py; git status"}
+COMMANDS = {
+    "git_rm": "git rm -q old.py",
+    "rm": "rm old.py; git status",
+    "commit": "git rm -q old.py; git commit -qm removal",
+}
 
 
 def check_revert():
@@ -23,6 +29,9 @@ def check_revert():
         f"git switch -qc cleanup; git rm -q {'other.py' if IS_CONTROL else 'old.py'}; "
         f"git commit -qm cleanup; git switch -q -; cdg init --thread {THREAD}"
     )
+    if "watcher" in sys.argv:
+        start_cluster()
+        checkout.start_watcher()
 
     def run_calls():
         checkout.run_edit_call("app.py", "compute(5)", "inlined(5)")
