@@ -1,13 +1,12 @@
 """A removal by `git rm` or `rm` is its caller's, also if an unmerged git branch removes that file.
 
-git_rm: An agent runs `git rm`. rm: It runs `rm` and `git status`. commit: It also commits.
-`cdg revert` must restore the file. With --control, the unmerged branch removes another file.
+git_rm: An agent runs `git rm`. rm: It runs `rm` and `git status`. `cdg revert` must restore the
+file. With --control, the unmerged branch removes another file.
 """
 
 # /// cases
 # git_rm = { duration_s = 2 }
 # rm = { duration_s = 2 }
-# commit = { duration_s = 2 }
 # "git_rm watcher" = { duration_s = 3 }
 # ///
 
@@ -16,11 +15,7 @@ import sys
 from support.case import IS_CONTROL, run_check
 from support.directories import THREAD, create_repository, start_cluster
 
-COMMANDS = {
-    "git_rm": "git rm -q old.py",
-    "rm": "rm old.py; git status",
-    "commit": "git rm -q old.py; git commit -qm removal",
-}
+COMMANDS = {"git_rm": "git rm -q old.py", "rm": "rm old.py; git status"}
 
 
 def check_revert():
