@@ -235,6 +235,8 @@ async fn exchange_greetings(endpoint: Endpoint) -> io::Result<TcpStream> {
     // Keepalive probes are sent only while no data is unacknowledged.
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(MAX_SILENCE_DURATION))?;
+    #[cfg(target_os = "linux")]
+    disable_local_pacing(&stream);
     if is_client {
         expect_bytes(&mut stream, CACHE_GREETING).await?;
         stream.write_all(CACHE_GREETING_REPLY).await?;
@@ -243,6 +245,18 @@ async fn exchange_greetings(endpoint: Endpoint) -> io::Result<TcpStream> {
         expect_bytes(&mut stream, CACHE_GREETING_REPLY).await?;
     }
     Ok(stream)
+}
+
+/// Selects Reno if both ends of `stream` are on this machine. No link can be congested there, and BBR
+/// would pace the segments with a timer each. See `journal/replica-kernel-time.md`.
+#[cfg(target_os = "linux")]
+fn disable_local_pacing(stream: &TcpStream) {
+    if let (Ok(local), Ok(peer)) = (stream.local_addr(), stream.peer_addr())
+        && (peer.ip() == local.ip() || peer.ip().to_canonical().is_loopback())
+    {
+        // Some sandboxes lack the option, which only saves CPU time.
+        let _ = socket2::SockRef::from(stream).set_tcp_congestion(b"reno");
+    }
 }
 
 async fn expect_bytes(stream: &mut TcpStream, expected: &[u8]) -> io::Result<()> {
