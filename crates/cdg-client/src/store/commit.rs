@@ -233,7 +233,7 @@ impl<'a> PreparedBatch<'a> {
         // Few transcripts are ever read.
         let has_data_file = byte_count >= store.shared.tuning.min_data_file_bytes;
         if has_data_file && (is_recent || !self.batch.transcripts.is_empty()) {
-            writer.bypass_page_cache();
+            writer.bypass_page_cache(byte_count);
         }
         for payload in payloads {
             if has_data_file {

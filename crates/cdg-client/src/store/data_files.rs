@@ -322,10 +322,11 @@ pub(super) struct DataWriter<'a> {
 }
 
 impl DataWriter<'_> {
-    /// Makes the file bypass the page cache. It must not have a payload yet.
-    pub fn bypass_page_cache(&mut self) {
+    /// Makes the file bypass the page cache. It must not have a payload yet, and will have about
+    /// `expected_bytes`.
+    pub fn bypass_page_cache(&mut self, expected_bytes: usize) {
         debug_assert!(self.file.is_none());
-        self.uncached_buffer = Some(AlignedBuffer::new());
+        self.uncached_buffer = Some(AlignedBuffer::new(expected_bytes));
     }
 
     pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<Extent> {

@@ -11,22 +11,32 @@ use std::os::unix::fs::FileExt;
 const ALIGNMENT_BYTES: usize = 4096;
 /// A smaller write would only add a disk operation.
 const MIN_DIRECT_BYTES: usize = 32 << 10;
-/// A direct write waits for the disk, so payloads are joined to writes of this size.
-const BUFFER_BYTES: usize = 1 << 20;
+/// A direct write waits for the disk, so payloads are joined up to this size. It exceeds a download's
+/// commit, which is then one write.
+const MAX_BUFFER_BYTES: usize = 6 << 20;
 
 /// Joins payloads in memory from which [`write_uncached`] can write directly.
 pub(super) struct AlignedBuffer {
     bytes: Vec<u8>,
     /// The index of the first aligned byte.
     start: usize,
+    /// A multiple of [`ALIGNMENT_BYTES`].
+    capacity: usize,
 }
 
 impl AlignedBuffer {
-    pub fn new() -> Self {
-        let mut bytes = Vec::<u8>::with_capacity(BUFFER_BYTES + ALIGNMENT_BYTES);
+    /// The buffer holds `expected_bytes`, up to [`MAX_BUFFER_BYTES`].
+    pub fn new(expected_bytes: usize) -> Self {
+        let capacity =
+            (expected_bytes.clamp(1, MAX_BUFFER_BYTES)).next_multiple_of(ALIGNMENT_BYTES);
+        let mut bytes = Vec::<u8>::with_capacity(capacity + ALIGNMENT_BYTES);
         let start = bytes.as_ptr().addr().wrapping_neg() % ALIGNMENT_BYTES;
         bytes.resize(start, 0);
-        Self { bytes, start }
+        Self {
+            bytes,
+            start,
+            capacity,
+        }
     }
 
     pub fn get_bytes(&self) -> &[u8] {
@@ -34,14 +44,14 @@ impl AlignedBuffer {
     }
 
     pub fn is_full(&self) -> bool {
-        self.get_bytes().len() == BUFFER_BYTES
+        self.get_bytes().len() == self.capacity
     }
 
     /// Moves as many bytes as fit from the start of `input`, and returns their copy.
     pub fn append_prefix(&mut self, input: &mut &[u8]) -> &[u8] {
         let end = self.bytes.len();
         let prefix;
-        (prefix, *input) = input.split_at(input.len().min(BUFFER_BYTES - self.get_bytes().len()));
+        (prefix, *input) = input.split_at(input.len().min(self.capacity - self.get_bytes().len()));
         self.bytes.extend_from_slice(prefix);
         &self.bytes[end..]
     }
@@ -105,7 +115,7 @@ mod tests {
         ];
         for (seed, range) in ranges.into_iter().enumerate() {
             let bytes = Vec::from_iter(range.clone().map(|index| (index % 251 + seed) as u8));
-            let (mut buffer, mut remaining) = (AlignedBuffer::new(), &bytes[..]);
+            let (mut buffer, mut remaining) = (AlignedBuffer::new(1 << 20), &bytes[..]);
             while !remaining.is_empty() {
                 let offset = (range.end - remaining.len()) as u64;
                 write_uncached(&file, buffer.append_prefix(&mut remaining), offset).unwrap();
