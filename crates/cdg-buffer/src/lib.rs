@@ -6,6 +6,13 @@
 
 #[cfg(feature = "mimalloc")]
 pub mod allocator;
+#[cfg(target_os = "linux")]
+mod free_extents;
+#[cfg(target_os = "linux")]
+#[cfg_attr(not(feature = "mimalloc"), allow(dead_code))]
+mod region;
+#[cfg(all(target_os = "linux", feature = "mimalloc"))]
+mod region_allocator;
 
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
@@ -103,6 +110,15 @@ pub fn read_bytes(mut reader: impl Read, expected_bytes: usize) -> io::Result<By
 pub fn read_file(path: &std::path::Path) -> io::Result<Bytes> {
     let file = File::open(path)?;
     read_bytes(&file, file.metadata()?.len() as usize)
+}
+
+/// Returns a function that faults in a given number of the bytes that the allocator gives to large buffers
+/// first, if the program has enabled its region. Pages that stay unused are released after the purge delay.
+pub fn get_prefault_function() -> Option<impl Fn(usize) + Send> {
+    #[cfg(target_os = "linux")]
+    return (region::REGION.get()).map(|region| |byte_count| region.prefault_prefix(byte_count));
+    #[cfg(not(target_os = "linux"))]
+    None::<fn(usize)>
 }
 
 #[cfg(test)]

@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use crate::thread_priority::lower_thread_priority;
 
-/// Less than a process needs to index and read [`MIN_BACKLOG_DELTA_COUNT`] deltas.
-const TARGET_RESIDENT_BYTES: usize = 192 << 20;
+/// Less than the large buffers of a process that indexes and reads [`MIN_BACKLOG_DELTA_COUNT`] deltas.
+const PREFAULT_BYTES: usize = 128 << 20;
 const MIN_BACKLOG_DELTA_COUNT: u64 = 10_000_000;
-const STEP_BYTES: usize = 2 << 20;
 /// The replicas of a storm announce their backlogs within about a second.
 const COUNT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_COUNT_REQUESTS: usize = 10;
@@ -26,11 +25,14 @@ pub(crate) fn start_heap_prefault(
     if std::env::var_os("CDG_EXPERIMENT_PREFAULT").is_some_and(|value| value == "0") {
         return;
     }
+    let Some(prefault_region) = cdg_buffer::get_prefault_function() else {
+        return;
+    };
     let builder = std::thread::Builder::new().name("cdg-prefault".into());
-    let result = builder.spawn(|| {
+    let result = builder.spawn(move || {
         if wait_for_large_storm(count_backlog_deltas, COUNT_INTERVAL) {
             lower_thread_priority();
-            drop(fill_buffer(TARGET_RESIDENT_BYTES, read_resident_bytes));
+            prefault_region(PREFAULT_BYTES);
         }
     });
     if let Err(error) = result {
@@ -52,31 +54,6 @@ fn wait_for_large_storm(
     false
 }
 
-/// Returns `None` except on Linux.
-fn read_resident_bytes() -> Option<usize> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let (_, field) = status.split_once("VmRSS:")?;
-    Some(field.split_whitespace().next()?.parse::<usize>().ok()? << 10)
-}
-
-/// Extends a buffer until `read_resident_bytes` reaches `target_bytes` or fails. It is one allocation, because
-/// mimalloc would reserve the address ranges of several smaller ones for their size class.
-fn fill_buffer(
-    target_bytes: usize,
-    mut read_resident_bytes: impl FnMut() -> Option<usize>,
-) -> Vec<u8> {
-    let mut buffer = Vec::new();
-    while buffer.len() + STEP_BYTES <= target_bytes
-        && read_resident_bytes().is_some_and(|byte_count| byte_count < target_bytes)
-        && buffer
-            .try_reserve_exact(target_bytes - buffer.len())
-            .is_ok()
-    {
-        buffer.resize(buffer.len() + STEP_BYTES, 1);
-    }
-    std::hint::black_box(buffer)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -90,24 +67,5 @@ mod tests {
         assert!(is_prefaulted(&[750_000, 9_000_000, 15_000_000]));
         assert!(!is_prefaulted(&[750_000]), "the second request fails");
         assert!(!wait_for_large_storm(|| Some(750_000), Duration::ZERO));
-    }
-
-    #[test]
-    fn filling_ends_at_the_target_or_at_a_failed_read() {
-        let count_steps = |resident_steps: &[usize]| {
-            let mut byte_counts = resident_steps.iter().map(|count| count * STEP_BYTES);
-            fill_buffer(4 * STEP_BYTES, || byte_counts.next()).len() / STEP_BYTES
-        };
-        assert_eq!(count_steps(&[4]), 0);
-        assert_eq!(count_steps(&[1, 3, 5, 1]), 2);
-        assert_eq!(count_steps(&[1]), 1);
-        assert_eq!(count_steps(&[1; 9]), 4);
-    }
-
-    #[cfg(target_os = "linux")]
-    #[test]
-    fn resident_bytes_include_a_written_buffer() {
-        let buffer = std::hint::black_box(vec![1u8; 16 * STEP_BYTES]);
-        assert!(read_resident_bytes().unwrap() >= buffer.len());
     }
 }

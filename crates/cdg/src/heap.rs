@@ -1,4 +1,4 @@
-//! The global allocator: mimalloc, and in a node a pool of separately mapped large buffers.
+//! The global allocator: [`Allocator`], and in a node a pool of separately mapped large buffers.
 //!
 //! mimalloc never unmaps an arena, and a node's large buffers fragment its arenas to more than twice
 //! their live size. Separate mappings waste nothing, but a new one costs a page fault for each 4 KiB.
@@ -11,7 +11,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 
-use mimalloc::MiMalloc;
+use cdg_buffer::allocator::Allocator;
 
 const MIN_LARGE_BYTES: usize = 64 << 10;
 const SIZE_CLASSES_PER_DOUBLING: usize = 4;
@@ -242,7 +242,7 @@ unsafe impl GlobalAlloc for Heap {
         match self.needs_mapping(layout) {
             true => self.allocate_mapping(layout.size(), false),
             // SAFETY: the caller guarantees a valid `layout`.
-            false => unsafe { MiMalloc.alloc(layout) },
+            false => unsafe { Allocator.alloc(layout) },
         }
     }
 
@@ -251,7 +251,7 @@ unsafe impl GlobalAlloc for Heap {
         match self.needs_mapping(layout) {
             true => self.allocate_mapping(layout.size(), true),
             // SAFETY: the caller guarantees a valid `layout`.
-            false => unsafe { MiMalloc.alloc_zeroed(layout) },
+            false => unsafe { Allocator.alloc_zeroed(layout) },
         }
     }
 
@@ -261,7 +261,7 @@ unsafe impl GlobalAlloc for Heap {
         unsafe {
             match self.is_mapping(pointer, layout) {
                 true => self.free_mapping(pointer, layout.size(), false),
-                false => MiMalloc.dealloc(pointer, layout),
+                false => Allocator.dealloc(pointer, layout),
             }
         }
     }
@@ -276,7 +276,7 @@ unsafe impl GlobalAlloc for Heap {
                 self.is_mapping(pointer, layout),
                 self.needs_mapping(new_layout),
             ) {
-                (false, false) => return MiMalloc.realloc(pointer, layout, new_size),
+                (false, false) => return Allocator.realloc(pointer, layout, new_size),
                 (true, true)
                     if get_mapping_layout(layout.size()) == get_mapping_layout(new_size) =>
                 {

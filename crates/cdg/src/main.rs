@@ -9,7 +9,7 @@ mod worktree;
 use std::io::Write;
 use std::process::ExitCode;
 
-use cdg_buffer::allocator::{REPLICA_PURGE_DELAY, set_purge_delay};
+use cdg_buffer::allocator::{REPLICA_PURGE_DELAY, enable_region, set_purge_delay};
 use cdg_worktree::retry_after_revocation;
 use clap::{CommandFactory, Parser};
 
@@ -70,7 +70,11 @@ fn main() -> ExitCode {
         exit_if_output_closed(panic.payload_as_str().unwrap_or_default());
         report_panic(panic);
     }));
-    let result = match Command::parse() {
+    let command = Command::parse();
+    if !matches!(command, Command::Cluster(_)) {
+        enable_region();
+    }
+    let result = match command {
         Command::Worktree(command) if command.is_repeatable() => {
             retry_after_revocation(|| match Command::parse() {
                 Command::Worktree(command) => worktree::run_command(command),

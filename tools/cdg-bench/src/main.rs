@@ -38,11 +38,11 @@ mod workload;
 
 use std::process::ExitCode;
 
-use cdg_buffer::allocator::{REPLICA_PURGE_DELAY, set_purge_delay};
+use cdg_buffer::allocator::{Allocator, REPLICA_PURGE_DELAY, enable_region, set_purge_delay};
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Allocator = Allocator;
 
 /// Workload generators, benchmarks and trace replay for cdg.
 #[derive(Parser)]
@@ -105,6 +105,7 @@ enum Command {
 fn main() -> ExitCode {
     // SAFETY: no other thread runs yet.
     unsafe { set_purge_delay(REPLICA_PURGE_DELAY) };
+    enable_region();
     let result = match Command::parse() {
         Command::Replay(arguments) => replay::run_command(&arguments),
         Command::Merge(arguments) => merge::run_command(&arguments),

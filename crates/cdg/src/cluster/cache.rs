@@ -35,6 +35,7 @@ async fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
 
 pub fn run_cache_command(arguments: Arguments) -> Result<()> {
     delay_memory_release();
+    cdg_buffer::allocator::enable_region();
     let mut stop_signal = StopSignal::install()?;
     let runtime = tokio::runtime::Runtime::new().context("failed to start the cache's threads")?;
     let listener = runtime.block_on(bind_listener(arguments.listen))?;
