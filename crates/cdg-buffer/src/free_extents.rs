@@ -46,7 +46,7 @@ impl FreeExtents {
         self.insert_extent(range);
     }
 
-    pub fn list_extents(&self) -> impl Iterator<Item = Range<usize>> {
+    pub fn list_extents(&self) -> impl DoubleEndedIterator<Item = Range<usize>> {
         (self.lengths.iter()).map(|(&start, &length)| start..start + length)
     }
 

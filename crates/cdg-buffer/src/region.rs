@@ -8,7 +8,7 @@
 
 use std::alloc::Layout;
 use std::ops::Range;
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
@@ -38,6 +38,7 @@ pub(crate) struct Region {
     epoch: Instant,
     purge_delay_ms: u64,
     state: Mutex<State>,
+    prefault_requested: Condvar,
 }
 
 struct State {
@@ -45,6 +46,10 @@ struct State {
     /// For each slice, when its last freed bytes may return to the kernel, or 0 if they have.
     release_times_ms: Box<[u64]>,
     next_purge_ms: u64,
+    /// The most bytes after a growing region's last buffer that [`Region::prefault_next_page`] faults in.
+    max_lookahead_bytes: usize,
+    /// The indexes of the huge pages that it has yet to fault in.
+    requested_pages: Range<usize>,
 }
 
 /// Returns whether a region takes buffers with `layout`.
@@ -79,7 +84,10 @@ impl Region {
                 free_extents,
                 release_times_ms: vec![0; REGION_BYTES / SLICE_BYTES].into(),
                 next_purge_ms: purge_delay_ms,
+                max_lookahead_bytes: 0,
+                requested_pages: 0..0,
             }),
+            prefault_requested: Condvar::new(),
         })
     }
 
@@ -110,6 +118,9 @@ impl Region {
         let dirty_slice = list_slices(&(start..start + size))
             .filter(|_| is_zeroed)
             .rfind(|&index| state.release_times_ms[index] != 0);
+        if state.max_lookahead_bytes > 0 {
+            self.request_prefault(&mut state, start..start + size);
+        }
         drop(state);
         let pointer = self.get_pointer(start);
         if let Some(index) = dirty_slice {
@@ -178,24 +189,57 @@ impl Region {
         unsafe { self.mapping.unchecked_advise_range(advice, offset, length) }.is_ok()
     }
 
+    /// Returns false if the kernel is older than 5.14, or lacks memory. The content does not change.
+    fn prefault_page(&self, index: usize) -> bool {
+        let start = index * HUGE_PAGE_BYTES;
+        let offset = self.padding_bytes + start;
+        let result = (self.mapping).advise_range(Advice::PopulateWrite, offset, HUGE_PAGE_BYTES);
+        let (range, now_ms) = (start..start + HUGE_PAGE_BYTES, self.get_time_ms());
+        self.schedule_release(&mut self.lock_state(), range, now_ms);
+        result.is_ok()
+    }
+
     /// It starts at the end, so that it does not fault each page together with a thread that allocates.
     pub fn prefault_prefix(&self, byte_count: usize) {
-        for index in (0..byte_count.min(REGION_BYTES) / HUGE_PAGE_BYTES).rev() {
-            let start = index * HUGE_PAGE_BYTES;
-            let offset = self.padding_bytes + start;
-            // It keeps the content. Linux has the advice since 5.14.
-            let result =
-                (self.mapping).advise_range(Advice::PopulateWrite, offset, HUGE_PAGE_BYTES);
-            let now_ms = self.get_time_ms();
-            self.schedule_release(
-                &mut self.lock_state(),
-                start..start + HUGE_PAGE_BYTES,
-                now_ms,
-            );
-            if result.is_err() {
-                break;
-            }
+        let indexes = 0..byte_count.min(REGION_BYTES) / HUGE_PAGE_BYTES;
+        indexes.rev().all(|index| self.prefault_page(index));
+    }
+
+    pub fn set_max_lookahead(&self, byte_count: usize) {
+        self.lock_state().max_lookahead_bytes = byte_count;
+    }
+
+    /// Requests the pages after the new `buffer`, if it is the last one and reaches into another page.
+    /// They are at most as many as those before it.
+    fn request_prefault(&self, state: &mut State, buffer: Range<usize>) {
+        let next_index = buffer.end.div_ceil(HUGE_PAGE_BYTES);
+        let end = buffer.end.next_multiple_of(ALIGNMENT_BYTES);
+        if next_index == buffer.start.div_ceil(HUGE_PAGE_BYTES)
+            || state.free_extents.list_extents().next_back() != Some(end..REGION_BYTES)
+        {
+            return;
         }
+        let lookahead_end = REGION_BYTES.min(end + state.max_lookahead_bytes.min(end));
+        let pages = &mut state.requested_pages;
+        let end_index = lookahead_end / HUGE_PAGE_BYTES;
+        // Otherwise the region has shrunk, and its pages may have been released.
+        let start_index = if pages.start <= end_index {
+            pages.start
+        } else {
+            0
+        };
+        *pages = start_index.max(next_index)..end_index;
+        self.prefault_requested.notify_all();
+    }
+
+    /// Waits until the region grows, and faults in one of the pages that it needs next.
+    pub fn prefault_next_page(&self) {
+        let mut state = (self.prefault_requested)
+            .wait_while(self.lock_state(), |state| state.requested_pages.is_empty())
+            .unwrap_or_else(PoisonError::into_inner);
+        let index = state.requested_pages.next();
+        drop(state);
+        index.inspect(|&index| _ = self.prefault_page(index));
     }
 }
 
@@ -293,6 +337,23 @@ mod tests {
             let resident_bytes = count_resident_bytes(&region, 2 * BUFFER_BYTES);
             assert_eq!(resident_bytes, buffer_count * BUFFER_BYTES);
         }
+    }
+
+    #[test]
+    fn only_a_growing_region_requests_its_next_pages() {
+        let region = Region::new(Duration::ZERO).unwrap();
+        region.set_max_lookahead(3 * HUGE_PAGE_BYTES);
+        let allocate_pages = |page_count| {
+            region.allocate_buffer(page_count * HUGE_PAGE_BYTES, false);
+            region.lock_state().requested_pages.clone()
+        };
+        assert_eq!(allocate_pages(2), 2..4);
+        assert_eq!(allocate_pages(2), 4..7);
+        (0..2).for_each(|_| region.prefault_next_page());
+        assert_eq!(allocate_pages(1), 6..8);
+        // SAFETY: the first buffer is not used.
+        unsafe { region.resize_buffer(0, 2 * HUGE_PAGE_BYTES, 0) };
+        assert_eq!(allocate_pages(1), 6..8);
     }
 
     #[test]

@@ -4,11 +4,17 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
 use anyhow::{Context, Result, ensure};
+use cdg_buffer::allocator::{enable_region, start_growth_prefault};
 use cdg_cache::{CacheConfig, IpNet, run_cache};
 use tokio::net::TcpListener;
 
 use super::allocator::delay_memory_release;
 use super::signals::StopSignal;
+
+/// A virtual machine serves one thread's first accesses at about 300 MB/s, which would limit the rate of
+/// the connection to a peer. See `journal/replica-kernel-time.md`.
+const PREFAULT_THREAD_COUNT: usize = 2;
+const MAX_PREFAULT_BYTES: usize = 16 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,8 +41,13 @@ async fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
 
 pub fn run_cache_command(arguments: Arguments) -> Result<()> {
     delay_memory_release();
-    cdg_buffer::allocator::enable_region();
+    enable_region();
     let mut stop_signal = StopSignal::install()?;
+    // Temporary: measures the prefault alone.
+    if std::env::var_os("CDG_EXPERIMENT_CACHE_PREFAULT").is_none_or(|value| value != "0") {
+        start_growth_prefault(PREFAULT_THREAD_COUNT, MAX_PREFAULT_BYTES)
+            .context("failed to start the cache's threads")?;
+    }
     let runtime = tokio::runtime::Runtime::new().context("failed to start the cache's threads")?;
     let listener = runtime.block_on(bind_listener(arguments.listen))?;
     let metrics_listener = (arguments
