@@ -25,13 +25,16 @@ impl FreeExtents {
         self.allocate_at(start, length).then_some(start)
     }
 
-    /// Takes `length` bytes from the extent at `start`. Returns false if there is none of that length.
+    /// Takes `length` bytes at `start`. Returns false if some of them are not free.
     pub fn allocate_at(&mut self, start: usize, length: usize) -> bool {
-        if (self.lengths.get(&start)).is_none_or(|&free_length| free_length < length) {
+        let extent = (self.lengths.range(..=start).next_back())
+            .map(|(&free_start, &free_length)| free_start..free_start + free_length);
+        let Some(extent) = extent.filter(|extent| start + length <= extent.end) else {
             return false;
-        }
-        let free_length = self.remove_extent(start);
-        self.insert_extent(start + length..start + free_length);
+        };
+        self.remove_extent(extent.start);
+        self.insert_extent(extent.start..start);
+        self.insert_extent(start + length..extent.end);
         true
     }
 
@@ -46,7 +49,7 @@ impl FreeExtents {
         self.insert_extent(range);
     }
 
-    pub fn list_extents(&self) -> impl DoubleEndedIterator<Item = Range<usize>> {
+    pub fn list_extents(&self) -> impl Iterator<Item = Range<usize>> {
         (self.lengths.iter()).map(|(&start, &length)| start..start + length)
     }
 
@@ -78,7 +81,8 @@ mod tests {
         assert_eq!(extents.allocate_extent(10), Some(40));
         assert_eq!(extents.allocate_extent(10), Some(0));
         assert!(!extents.allocate_at(10, 21) && !extents.allocate_at(40, 1));
-        for range in [40..50, 30..40, 0..10, 50..60] {
+        assert!(extents.allocate_at(70, 5));
+        for range in [40..50, 30..40, 0..10, 50..60, 70..75] {
             extents.free_extent(range);
         }
         assert_eq!(extents.allocate_extent(100), Some(0));

@@ -25,6 +25,7 @@ const REGION_BYTES: usize = 1 << 30;
 const ALIGNMENT_BYTES: usize = 128;
 /// The unit in which memory returns to the kernel. It is a multiple of every page size in use.
 const SLICE_BYTES: usize = 64 << 10;
+const MIN_PAGE_BYTES: usize = 4 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The number of searches for expired slices in each purge delay.
 const PURGES_PER_DELAY: u64 = 4;
@@ -48,7 +49,9 @@ struct State {
     next_purge_ms: u64,
     /// The most bytes after a growing region's last buffer that [`Region::prefault_next_page`] faults in.
     max_lookahead_bytes: usize,
-    /// The indexes of the huge pages that it has yet to fault in.
+    /// The huge pages up to the last that a buffer has used, and that the kernel has not taken back.
+    used_page_count: usize,
+    /// The indexes of the huge pages that are yet to be faulted in.
     requested_pages: Range<usize>,
 }
 
@@ -85,6 +88,7 @@ impl Region {
                 release_times_ms: vec![0; REGION_BYTES / SLICE_BYTES].into(),
                 next_purge_ms: purge_delay_ms,
                 max_lookahead_bytes: 0,
+                used_page_count: 0,
                 requested_pages: 0..0,
             }),
             prefault_requested: Condvar::new(),
@@ -119,7 +123,7 @@ impl Region {
             .filter(|_| is_zeroed)
             .rfind(|&index| state.release_times_ms[index] != 0);
         if state.max_lookahead_bytes > 0 {
-            self.request_prefault(&mut state, start..start + size);
+            self.request_prefault(&mut state, start + size);
         }
         drop(state);
         let pointer = self.get_pointer(start);
@@ -175,6 +179,11 @@ impl Region {
             for run in times_ms.chunk_by_mut(|left, right| is_expired(left) == is_expired(right)) {
                 if is_expired(&run[0]) && self.release_slices(index..index + run.len()) {
                     run.fill(0);
+                    if extent.end == REGION_BYTES {
+                        let page_count = (index * SLICE_BYTES).div_ceil(HUGE_PAGE_BYTES);
+                        state.used_page_count = state.used_page_count.min(page_count);
+                        state.requested_pages = 0..0;
+                    }
                 }
                 index += run.len();
             }
@@ -189,47 +198,42 @@ impl Region {
         unsafe { self.mapping.unchecked_advise_range(advice, offset, length) }.is_ok()
     }
 
-    /// Returns false if the kernel is older than 5.14, or lacks memory. The content does not change.
-    fn prefault_page(&self, index: usize) -> bool {
+    /// Faults in the huge page `index` if it is free. `MADV_POPULATE_WRITE` would need no allocation, but
+    /// it holds the lock of the address space, for which other threads would then wait.
+    fn prefault_page(&self, index: usize) {
         let start = index * HUGE_PAGE_BYTES;
-        let offset = self.padding_bytes + start;
-        let result = (self.mapping).advise_range(Advice::PopulateWrite, offset, HUGE_PAGE_BYTES);
-        let (range, now_ms) = (start..start + HUGE_PAGE_BYTES, self.get_time_ms());
-        self.schedule_release(&mut self.lock_state(), range, now_ms);
-        result.is_ok()
+        if (self.lock_state().free_extents).allocate_at(start, HUGE_PAGE_BYTES) {
+            // SAFETY: the page is a buffer of this thread until it is freed.
+            unsafe {
+                for offset in (start..start + HUGE_PAGE_BYTES).step_by(MIN_PAGE_BYTES) {
+                    self.get_pointer(offset).write_volatile(0);
+                }
+                self.resize_buffer(start, HUGE_PAGE_BYTES, 0);
+            }
+        }
     }
 
-    /// It starts at the end, so that it does not fault each page together with a thread that allocates.
+    /// It starts at the end, so that it is not in the way of the threads that allocate.
     pub fn prefault_prefix(&self, byte_count: usize) {
         let indexes = 0..byte_count.min(REGION_BYTES) / HUGE_PAGE_BYTES;
-        indexes.rev().all(|index| self.prefault_page(index));
+        indexes.rev().for_each(|index| self.prefault_page(index));
     }
 
     pub fn set_max_lookahead(&self, byte_count: usize) {
         self.lock_state().max_lookahead_bytes = byte_count;
     }
 
-    /// Requests the pages after the new `buffer`, if it is the last one and reaches into another page.
-    /// They are at most as many as those before it.
-    fn request_prefault(&self, state: &mut State, buffer: Range<usize>) {
-        let next_index = buffer.end.div_ceil(HUGE_PAGE_BYTES);
-        let end = buffer.end.next_multiple_of(ALIGNMENT_BYTES);
-        if next_index == buffer.start.div_ceil(HUGE_PAGE_BYTES)
-            || state.free_extents.list_extents().next_back() != Some(end..REGION_BYTES)
-        {
-            return;
+    /// Requests the pages after a new buffer that ends at `end`, if the region has grown by a page. They
+    /// are at most as many as those before it.
+    fn request_prefault(&self, state: &mut State, end: usize) {
+        let page_count = end.div_ceil(HUGE_PAGE_BYTES);
+        if page_count > state.used_page_count {
+            state.used_page_count = page_count;
+            let lookahead_end = REGION_BYTES.min(end + state.max_lookahead_bytes.min(end));
+            state.requested_pages =
+                state.requested_pages.start.max(page_count)..lookahead_end / HUGE_PAGE_BYTES;
+            self.prefault_requested.notify_all();
         }
-        let lookahead_end = REGION_BYTES.min(end + state.max_lookahead_bytes.min(end));
-        let pages = &mut state.requested_pages;
-        let end_index = lookahead_end / HUGE_PAGE_BYTES;
-        // Otherwise the region has shrunk, and its pages may have been released.
-        let start_index = if pages.start <= end_index {
-            pages.start
-        } else {
-            0
-        };
-        *pages = start_index.max(next_index)..end_index;
-        self.prefault_requested.notify_all();
     }
 
     /// Waits until the region grows, and faults in one of the pages that it needs next.
@@ -239,7 +243,7 @@ impl Region {
             .unwrap_or_else(PoisonError::into_inner);
         let index = state.requested_pages.next();
         drop(state);
-        index.inspect(|&index| _ = self.prefault_page(index));
+        index.inspect(|&index| self.prefault_page(index));
     }
 }
 
@@ -341,7 +345,7 @@ mod tests {
 
     #[test]
     fn only_a_growing_region_requests_its_next_pages() {
-        let region = Region::new(Duration::ZERO).unwrap();
+        let region = Region::new(Duration::from_secs(3600)).unwrap();
         region.set_max_lookahead(3 * HUGE_PAGE_BYTES);
         let allocate_pages = |page_count| {
             region.allocate_buffer(page_count * HUGE_PAGE_BYTES, false);

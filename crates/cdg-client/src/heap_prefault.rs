@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use crate::thread_priority::lower_thread_priority;
+use crate::thread_priority::set_idle_priority;
 
 /// Less than the large buffers of a process that indexes and reads [`MIN_BACKLOG_DELTA_COUNT`] deltas.
 const PREFAULT_BYTES: usize = 128 << 20;
@@ -31,7 +31,7 @@ pub(crate) fn start_heap_prefault(
     let builder = std::thread::Builder::new().name("cdg-prefault".into());
     let result = builder.spawn(move || {
         if wait_for_large_storm(count_backlog_deltas, COUNT_INTERVAL) {
-            lower_thread_priority();
+            set_idle_priority();
             prefault_region(PREFAULT_BYTES);
         }
     });

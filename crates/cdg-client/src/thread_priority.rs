@@ -8,3 +8,13 @@ pub(crate) fn lower_thread_priority() {
         libc::nice(10)
     };
 }
+
+/// Lets the calling thread run only on cores that have no other work. A high `nice` value does not, because
+/// the scheduler then no longer treats its core as free.
+pub(crate) fn set_idle_priority() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: all zeros is a valid `sched_param`, which outlives the call.
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed())
+    };
+}
