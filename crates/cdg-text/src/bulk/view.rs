@@ -7,7 +7,8 @@ use cdg_graph::{Clock, Graph};
 use super::{Layer, Point, Subtree, create_point, sort_by_point, sort_subtrees, visit_ranges};
 use crate::Result;
 use crate::patch::Change;
-use crate::tree::{LEAF_CAPACITY, PieceTree, Position};
+use crate::stretches::Stretches;
+use crate::tree::{LEAF_CAPACITY, OffsetScanner, PieceOffsets, PieceTree, Position};
 
 /// Visible characters that are adjacent in the tree's selected version, or in one piece of a patch.
 #[derive(Clone, Copy)]
@@ -72,6 +73,14 @@ fn visit_undeleted(
     }
 }
 
+#[inline(never)]
+fn locate_ordinal(offsets: &mut OffsetScanner<'_>, leaves: &[u32], ordinal: usize) -> PieceOffsets {
+    offsets.locate_piece(Position {
+        leaf: leaves[ordinal / LEAF_CAPACITY],
+        index: ordinal % LEAF_CAPACITY,
+    })
+}
+
 impl Layer {
     /// Selects `clock` in the tree and in the patches.
     pub fn select_version(
@@ -125,7 +134,7 @@ impl Layer {
         if self.view.follows_last_patch {
             self.apply_last_patch();
         } else {
-            self.collect_changes(&tree.stretches.counts);
+            self.collect_changes(&tree.stretches);
             self.list_view_ranges(tree);
             self.view.length = self.view.ranges.iter().map(|range| range.length).sum();
         }
@@ -221,27 +230,29 @@ impl Layer {
     }
 
     /// Fills the view's lists with the changes of its patches that the version `counts` includes.
-    fn collect_changes(&mut self, counts: &[u16]) {
-        let view = &mut self.view;
+    fn collect_changes(&mut self, stretches: &Stretches) {
+        let (view, counts) = (&mut self.view, &stretches.counts[..]);
         view.subtrees.clear();
         view.deleted.clear();
         for &number in &view.patches {
             let patch = &self.patches[number as usize];
-            let subtrees = self.subtrees[patch.subtrees.clone()].iter();
-            let count = counts[self.pieces.get_origin(number).stretch as usize];
-            view.subtrees
-                .extend(subtrees.filter(|subtree| subtree.root_index < count));
-            view.deleted.extend(
-                self.deletions[patch.deletions.clone()]
-                    .iter()
-                    .map(|deletion| {
-                        let range = deletion
-                            .stamp
-                            .get_included_range(deletion.get_length(), counts);
-                        deletion.get_point() + u64::from(range.start)
-                            ..deletion.get_point() + u64::from(range.end)
-                    }),
-            );
+            let subtrees = &self.subtrees[patch.subtrees.clone()];
+            let deletions = self.deletions[patch.deletions.clone()].iter();
+            let stretch = self.pieces.get_origin(number).stretch as usize;
+            let count = counts[stretch];
+            if count == stretches.list_stretches()[stretch].length {
+                view.subtrees.extend_from_slice(subtrees);
+                view.deleted.extend(deletions.map(|deletion| {
+                    deletion.get_point()..deletion.get_point() + u64::from(deletion.get_length())
+                }));
+                continue;
+            }
+            (view.subtrees).extend(subtrees.iter().filter(|subtree| subtree.root_index < count));
+            view.deleted.extend(deletions.map(|deletion| {
+                let range = (deletion.stamp).get_included_range(deletion.get_length(), counts);
+                deletion.get_point() + u64::from(range.start)
+                    ..deletion.get_point() + u64::from(range.end)
+            }));
         }
         sort_subtrees(&mut view.subtrees, &self.patches);
         sort_by_point(&mut view.deleted, |range| range.start);
@@ -268,20 +279,16 @@ impl Layer {
         } = &mut self.view;
         ranges.clear();
         let (mut offsets, mut tree_cursor) = (tree.scan_offsets(), 0);
-        let (tree, mut last) = (offsets.get_tree(), (0, 0));
+        let tree = offsets.get_tree();
+        // Each deletion and each subtree ends one range and starts the next, in the same piece.
+        let (mut last_ordinal, mut piece) =
+            (0, offsets.locate_piece(Position { leaf: 0, index: 0 }));
         let mut compute_offset = |point: Point| {
-            if point != last.0 {
-                let ordinal = (point >> 16) as usize;
-                let (leaf, index) = (
-                    self.leaves[ordinal / LEAF_CAPACITY],
-                    ordinal % LEAF_CAPACITY,
-                );
-                last = (
-                    point,
-                    offsets.compute_offset(Position { leaf, index }, point as u16),
-                );
+            let ordinal = (point >> 16) as usize;
+            if std::mem::replace(&mut last_ordinal, ordinal) != ordinal {
+                piece = locate_ordinal(&mut offsets, &self.leaves, ordinal);
             }
-            last.1
+            piece.compute_offset(point as u16)
         };
         visit_ranges(subtrees, subtree_cursors, self.tree_end, |index, range| {
             let Some(index) = index else {

@@ -22,6 +22,7 @@ pub use self::alternate::Requester;
 use self::alternate::{Alternate, RequestHistory, Selection};
 use self::deletion_skips::DeletionSkips;
 use self::prefix_sum::sum_prefix;
+pub use self::scan::{OffsetScanner, PieceOffsets};
 pub use self::search::OrderKey;
 use self::search::Summary;
 use crate::Result;

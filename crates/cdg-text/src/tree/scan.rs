@@ -8,6 +8,23 @@ use crate::block::BlockReader;
 use crate::piece::Slice;
 use crate::{DamagedSnapshot, Result};
 
+/// The visible characters of one piece.
+#[derive(Clone, Copy, Default)]
+pub struct PieceOffsets {
+    /// The tree offset of the first, and its index in the piece.
+    start: u32,
+    first: u16,
+    length: u16,
+}
+
+impl PieceOffsets {
+    /// Returns the number of visible characters of the tree before character `offset` of the piece.
+    #[inline(always)]
+    pub fn compute_offset(self, offset: u16) -> u32 {
+        self.start + u32::from(offset.saturating_sub(self.first).min(self.length))
+    }
+}
+
 /// Computes the tree offsets of ascending positions.
 pub struct OffsetScanner<'a> {
     tree: &'a PieceTree,
@@ -27,6 +44,11 @@ impl<'a> OffsetScanner<'a> {
     /// Returns the number of visible characters before character `offset` of the piece at `position`.
     #[inline(always)]
     pub fn compute_offset(&mut self, position: Position, offset: u16) -> u32 {
+        self.locate_piece(position).compute_offset(offset)
+    }
+
+    #[inline(always)]
+    pub fn locate_piece(&mut self, position: Position) -> PieceOffsets {
         let leaf = &self.tree.leaves[position.leaf as usize];
         if std::mem::replace(&mut self.leaf, position.leaf) != position.leaf {
             let branch = &self.tree.branches[leaf.parent.branch as usize];
@@ -38,11 +60,16 @@ impl<'a> OffsetScanner<'a> {
         }
         let lengths = leaf.get_lengths(self.tree.selection);
         let start = self.leaf_start + sum_short_prefix(lengths, position.index);
-        if !leaf.has_partial_piece {
-            return start + u32::from(offset.min(lengths[position.index]));
+        let length = lengths[position.index];
+        let first = match leaf.has_partial_piece && length > 0 {
+            true => self.tree.get_visible_range(position).start,
+            false => 0,
+        };
+        PieceOffsets {
+            start,
+            first,
+            length,
         }
-        let visible = self.tree.get_visible_range(position);
-        start + u32::from(offset.clamp(visible.start, visible.end) - visible.start)
     }
 }
 
