@@ -1,6 +1,5 @@
 //! Lists the overlaps of files. A page reads only as much of a file's start as it needs.
 
-use std::cell::LazyCell;
 use std::ops::Range;
 
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
@@ -55,26 +54,18 @@ pub(in crate::query) enum OverlapQuery {
     Existence,
 }
 
-/// Lists splices and revivals of `file` in `clock`, which include the last of each actor. The latest to arrive come first.
-fn list_last_edits(index: &Index, file: &FileRecord, clock: Clock) -> Vec<DeltaId> {
-    let mut ids = Vec::<DeltaId>::new();
-    for &run in file.splice_runs.iter().rev() {
-        let run = &index.runs[run];
-        if ids.last().is_none_or(|id| id.actor != run.get_id().actor) {
-            ids.extend(index.get_last_included_id(run, clock));
-        }
-    }
-    ids
-}
-
-/// Returns whether one of `edits` descends from all `sides`.
-fn has_later_edit(graph: &Graph, sides: &[DeltaId], edits: &[DeltaId]) -> bool {
-    // The side of the newest actor excludes most edits without their clocks.
+/// Returns whether a splice or a revival of `file` in `clock` descends from all `sides`.
+fn has_later_edit(index: &Index, (file, clock): (&FileRecord, Clock), sides: &[DeltaId]) -> bool {
+    let graph = &index.graph;
     let newest = (sides.iter()).max_by_key(|side| graph.get_actor_number(side.actor));
-    edits.iter().any(|&edit| {
-        newest.is_none_or(|&side| graph.is_ancestor(side, edit))
-            && has_common_descendant(graph, sides, &[edit])
-    })
+    let &newest = newest.expect("a conflict has sides");
+    // A run that precedes `newest` was complete before that arrived, and so were all runs before it in the list.
+    let runs = (file.splice_runs.iter().rev().map(|&run| &index.runs[run])).take_while(|run| {
+        let last_id = run.get_id().advance_by(run.delta_count - 1);
+        last_id == newest || !graph.is_ancestor(last_id, newest)
+    });
+    (runs.filter_map(|run| index.get_last_included_id(run, clock)))
+        .any(|edit| graph.is_ancestor(newest, edit) && has_common_descendant(graph, sides, &[edit]))
 }
 
 /// What a version has recorded about the conflicts of one file.
@@ -338,11 +329,10 @@ impl FileReader<'_> {
             OverlapQuery::First(count) => count,
             OverlapQuery::Existence => 1,
         };
-        let last_edits =
-            LazyCell::new(|| list_last_edits(index, record.expect("the file has splices"), clock));
         // Only an edit that descends from all sides of a region can clear it, and joining regions only adds sides.
         let is_sufficient = &|sides: &[DeltaId]| {
-            query == OverlapQuery::Existence && !has_later_edit(graph, sides, &last_edits)
+            query == OverlapQuery::Existence
+                && record.is_some_and(|record| !has_later_edit(index, (record, clock), sides))
         };
         let mut end = INITIAL_PREFIX_LENGTH
             .saturating_mul(limit.try_into().unwrap_or(u32::MAX))
