@@ -14,6 +14,8 @@ const STALL_TIMEOUT_FACTOR: u64 = 2;
 
 /// The time for TCP to connect to another address than the session's, beyond two round trips.
 const CONNECT_TIMEOUT_MS: u64 = 30;
+/// The same with a cache. One client that gives up moves the downloads of all caches to the busy host.
+const CACHED_CONNECT_TIMEOUT_MS: u64 = 400;
 
 /// A connection without a fetch leaves its cache after this time.
 const CACHE_LINGER_MS: u64 = 5000;
@@ -40,6 +42,8 @@ pub struct FollowerConnection {
     active_ms: u64,
     /// `None` if the address is known to be reachable.
     connect_timeout_ms: Option<u64>,
+    /// The timeout starts in the next turn, because the driver dials only after this one, which may be long.
+    connect_deadline_ms: Option<u64>,
 }
 
 impl FollowerConnection {
@@ -51,9 +55,13 @@ impl FollowerConnection {
     ) -> Self {
         let is_known =
             address == session.address || transport.configured_servers.contains(&address);
+        let timeout_ms = match cache_address {
+            Some(_) => CACHED_CONNECT_TIMEOUT_MS,
+            None => CONNECT_TIMEOUT_MS,
+        };
         Self {
-            connect_timeout_ms: (!is_known)
-                .then_some(CONNECT_TIMEOUT_MS + 2 * session.link.round_trip_ms),
+            connect_timeout_ms: (!is_known).then_some(timeout_ms + 2 * session.link.round_trip_ms),
+            connect_deadline_ms: None,
             socket: Socket::connect(transport, address),
             cache: cache_address.map(|address| CacheConnection::connect(transport, address)),
             fetch: None,
@@ -106,12 +114,17 @@ impl FollowerConnection {
     }
 
     fn get_connect_deadline_ms(&self) -> Option<u64> {
-        Some(self.socket.get_connect_start_ms()? + self.connect_timeout_ms?)
+        let start_ms = self.socket.get_connect_start_ms()?;
+        self.connect_timeout_ms?;
+        Some(self.connect_deadline_ms.unwrap_or(start_ms))
     }
 
     /// Returns the delegation if this client's network has no route to the address, or if that is a member
     /// although the `session` is with a site node.
     pub fn take_fetch_if_unusable(&mut self, now_ms: u64, session: &Socket) -> Option<Delegation> {
+        if let Some(timeout_ms) = self.connect_timeout_ms {
+            self.connect_deadline_ms.get_or_insert(now_ms + timeout_ms);
+        }
         let has_failed = self.connect_timeout_ms.is_some()
             && !self.socket.is_connected
             && self.socket.error.is_some();

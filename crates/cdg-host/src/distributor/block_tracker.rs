@@ -173,7 +173,9 @@ impl BlockTracker {
     }
 }
 
-/// Returns the least loaded holder of `group` among those that keep the tree's depth logarithmic.
+/// Returns the least loaded holder of `group` among those that keep the tree's depth logarithmic. The
+/// latest third is left out: slow machines arrive late and have the least load, so they would become the
+/// parents of all caches behind them, and keep those behind.
 fn select_parent(
     holders: &[Holder],
     group: u64,
@@ -182,8 +184,10 @@ fn select_parent(
     let members = (0..)
         .zip(holders)
         .filter(|(_, holder)| holder.cache.group == group);
-    let max_depth = (members.clone().count().checked_ilog2()? as usize).min(MAX_ROUTE_LENGTH - 1);
+    let member_count = members.clone().count();
+    let max_depth = (member_count.checked_ilog2()? as usize).min(MAX_ROUTE_LENGTH - 1);
     members
+        .take(member_count - member_count / 3 * *super::experiment::EARLY_PARENTS as usize)
         .filter(|(_, holder)| usize::from(holder.depth) <= max_depth)
         .min_by_key(|(_, holder)| {
             let byte_count = assigned_bytes.get(&holder.cache.address).copied();

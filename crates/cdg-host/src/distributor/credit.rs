@@ -18,7 +18,7 @@ const INITIAL_WINDOW_DIVISOR: u64 = 2;
 const MIN_WINDOW_DIVISOR: u64 = 16;
 /// A credit request follows each such fraction of the window.
 const REQUEST_INTERVAL_DIVISOR: u64 = 4;
-/// The reserved credit, as a fraction of a fixed window.
+/// The reserved credit, as a fraction of the largest direct window.
 const RESERVE_DIVISOR: u64 = 2;
 /// An echo is prompt if it takes at most two unloaded round trips and this long.
 const TARGET_QUEUE_DELAY_MS: u64 = 100;
@@ -112,7 +112,7 @@ impl CreditPool {
 
     fn get_window_bytes(&self, credit: &Credit) -> u64 {
         if credit.has_fixed_window {
-            return self.max_window_bytes;
+            return self.max_window_bytes * *super::experiment::WINDOW_FACTOR;
         }
         let active_count = self.active_weight / RELAYED_PER_DIRECT_COUNT;
         let share_bytes = (self.max_total_bytes / active_count.max(1)).max(self.piece_bytes);
@@ -133,7 +133,7 @@ impl CreditPool {
     /// As [`Self::has_credit`], for the streams that pass the transcripts in the queue of a client with a
     /// cache. They do not wait for the credit that those have taken.
     pub fn has_reserved_credit(&self, credit: &Credit) -> bool {
-        let max_bytes = self.max_window_bytes + self.max_window_bytes / RESERVE_DIVISOR;
+        let max_bytes = self.get_window_bytes(credit) + self.max_window_bytes / RESERVE_DIVISOR;
         self.has_credit(credit)
             || (credit.has_fixed_window && credit.sent_bytes - credit.confirmed_bytes <= max_bytes)
     }

@@ -218,6 +218,7 @@ impl Distributor {
             return;
         }
         self.balancer.next_balance_ms = context.now_ms + BALANCE_INTERVAL_MS;
+        let is_saturated = self.scheduler.take_saturation();
         for thread in std::mem::take(&mut self.balancer.threads) {
             self.update_cached_downloads(context, threads, thread);
             for stream in [Stream::Entries, Stream::Transcripts] {
@@ -226,7 +227,16 @@ impl Distributor {
                     let cached_count = self.count_cached_downloads(context, threads, thread);
                     let lagging_count = groups.iter().map(Vec::len).sum::<usize>()
                         + CACHED_CLIENT_WEIGHT * cached_count;
-                    self.update_transcript_hold(context, threads, thread, lagging_count);
+                    let is_saturated = is_saturated
+                        && (groups.get(HOST_INDEX))
+                            .is_some_and(|group| group.len() > BALANCE_TOLERANCE);
+                    self.update_transcript_hold(
+                        context,
+                        threads,
+                        thread,
+                        lagging_count,
+                        is_saturated,
+                    );
                 }
                 if groups.iter().any(|group| !group.is_empty()) {
                     self.balancer.threads.insert(thread);
@@ -250,6 +260,7 @@ impl Distributor {
         threads: &ThreadTable,
         id: ThreadId,
         lagging_count: usize,
+        is_saturated: bool,
     ) {
         let (Some(thread), Some(audience)) = (threads.get(id), self.audiences.get_mut(&id)) else {
             return;
@@ -261,6 +272,7 @@ impl Distributor {
             thread.sessions.len(),
             lagging_count,
             is_receiving_backlog(context, thread),
+            is_saturated,
         );
         if hold.is_active {
             self.balancer.threads.insert(id);

@@ -19,9 +19,9 @@ pub static FOLLOWER_SOURCE: LazyLock<u64> = LazyLock::new(|| read_variable("FOLL
 pub static EARLY_TRANSCRIPTS: LazyLock<u64> =
     LazyLock::new(|| read_variable("EARLY_TRANSCRIPTS", 2));
 pub static DEFERRAL_MS: LazyLock<u64> = LazyLock::new(|| read_variable("DEFERRAL_MS", 100));
-pub static FOLLOWER_FACTOR: LazyLock<u64> = LazyLock::new(|| read_variable("FOLLOWER_FACTOR", 1));
-pub static HOLD_DIVISOR: LazyLock<u64> = LazyLock::new(|| read_variable("HOLD_DIVISOR", 4));
-pub static HOLD_MS: LazyLock<u64> = LazyLock::new(|| read_variable("HOLD_MS", 5000));
+pub static FOLLOWER_FACTOR: LazyLock<u64> = LazyLock::new(|| read_variable("FOLLOWER_FACTOR", 8));
+pub static WINDOW_FACTOR: LazyLock<u64> = LazyLock::new(|| read_variable("WINDOW_FACTOR", 3));
+pub static EARLY_PARENTS: LazyLock<u64> = LazyLock::new(|| read_variable("EARLY_PARENTS", 1));
 
 #[derive(Default)]
 pub(super) struct Timeline {

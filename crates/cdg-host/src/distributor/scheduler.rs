@@ -25,8 +25,15 @@ const MAX_CANDIDATE_COUNT: usize = 256;
 /// A thread with this many sessions holds its transcripts while it receives a backlog, or while the
 /// following fraction of them lack files.
 const MIN_HOLD_SESSION_COUNT: usize = 16;
+const LAGGING_SESSION_DIVISOR: usize = 4;
 /// A hold outlasts the gaps between uploads by this long.
 const HOLD_RELEASE_DELAY_MS: u64 = 100;
+/// Slow clients cannot hold the others' transcripts for longer.
+const MAX_HOLD_MS: u64 = 5000;
+/// While files fill the host's link, the other nodes have as many to send, and a hold leaves no link idle.
+/// It then lasts up to this long, and outlasts a move of downloads between nodes.
+const MAX_SATURATED_HOLD_MS: u64 = 20_000;
+const SATURATED_RELEASE_DELAY_MS: u64 = 200;
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum Priority {
@@ -52,6 +59,8 @@ pub(super) struct DownloadScheduler {
     transcripts: FairQueue<(ConnectionId, u64)>,
     large_turn_count: u64,
     budget: Budget,
+    /// Whether files have waited for the link window since [`Self::take_saturation`].
+    is_saturated: bool,
 }
 
 impl DownloadScheduler {
@@ -62,6 +71,10 @@ impl DownloadScheduler {
     pub fn record_large_turn(&mut self, cost: Budget) {
         self.budget.link_bytes = self.budget.link_bytes.saturating_sub(cost.link_bytes);
         self.budget.rate_bytes = self.budget.rate_bytes.saturating_sub(cost.rate_bytes);
+    }
+
+    pub fn take_saturation(&mut self) -> bool {
+        std::mem::take(&mut self.is_saturated)
     }
 
     fn has_budget(&self) -> bool {
@@ -94,6 +107,7 @@ impl DownloadScheduler {
 
     /// Returns the next large download, unless the budget is used up.
     pub fn pop_large_download(&mut self) -> Option<(ConnectionId, Priority)> {
+        self.is_saturated |= self.budget.link_bytes == 0 && !self.files.is_empty();
         self.has_budget().then_some(())?;
         let mut queues = [
             (&mut self.files, Priority::Files),
@@ -129,26 +143,36 @@ pub(super) struct TranscriptHold {
     pub is_active: bool,
     /// From the start of the hold until it ends without a further cause.
     interval_ms: Option<Range<u64>>,
+    saturation_end_ms: u64,
 }
 
 impl TranscriptHold {
-    /// `lagging_count` of the thread's `session_count` sessions lack files.
+    /// `lagging_count` of the thread's `session_count` sessions lack files. `is_saturated` is whether their
+    /// direct downloads fill the host's link.
     pub fn update(
         &mut self,
         now_ms: u64,
         session_count: usize,
         lagging_count: usize,
         is_receiving_backlog: bool,
+        is_saturated: bool,
     ) {
+        if is_saturated {
+            self.saturation_end_ms = now_ms + SATURATED_RELEASE_DELAY_MS;
+        }
+        let is_saturated = now_ms < self.saturation_end_ms;
         if session_count >= MIN_HOLD_SESSION_COUNT
-            && (is_receiving_backlog
-                || lagging_count > session_count / *super::experiment::HOLD_DIVISOR as usize)
+            && (is_receiving_backlog || lagging_count > session_count / LAGGING_SESSION_DIVISOR)
         {
             self.interval_ms.get_or_insert(now_ms..now_ms).end = now_ms + HOLD_RELEASE_DELAY_MS;
         }
         self.interval_ms
-            .take_if(|interval_ms| interval_ms.end <= now_ms);
+            .take_if(|interval_ms| interval_ms.end <= now_ms && !is_saturated);
+        let max_hold_ms = match is_saturated {
+            true => MAX_SATURATED_HOLD_MS,
+            false => MAX_HOLD_MS,
+        };
         self.is_active = (self.interval_ms.as_ref())
-            .is_some_and(|interval_ms| now_ms < interval_ms.start + *super::experiment::HOLD_MS);
+            .is_some_and(|interval_ms| now_ms < interval_ms.start + max_hold_ms);
     }
 }
