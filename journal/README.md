@@ -64,6 +64,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [What ready replicas do to the rest of a storm](ready-replicas.md)
 - [Storm downloads: who sends, and how much at once](storm-downloads.md)
 - [What a storm's merge costs one replica](storm-merge-cost.md)
+- [What conflicts and layers cost after a `mixed` storm](storm-conflicts-and-layers.md)
 - [Storm pacing: other threads' latency](storm-pacing.md)
 - [Where the storm's time goes](storm-time.md)
 - [What the storm's uploads wait for](storm-upload-bound.md)
