@@ -292,3 +292,10 @@ refuses the count. The other machines wait at the barrier until they are stopped
 Uploads end at 2.2 s against a limit of 0.3, while a third of the host's cores are idle, and on loopback they take 0.5 s. What does an upload wait for on a real link, and which of the windows, piece sizes
 and download budgets matter? Does the heap prefault pay by itself, and where is the kernel's time on a replica machine? The clients' start, their caches and the host's packet rate all depend on the
 number of machines, so the cluster is that of the target. A temporary build logs each upload's stages on the host, and reads those limits from the environment.
+
+[storm-upload-bound.md](storm-upload-bound.md) has the answer.
+
+## Question about each change
+
+The region for large buffers, the two prefaults, the preparation during the download and a follower as the caches' source all trade work or order in ways that one machine cannot show: there, first accesses
+to pages are cheap, and no link is full. What does each gain by itself on the 41 machines? Temporary switches turn them off one at a time.
