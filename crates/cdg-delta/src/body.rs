@@ -127,6 +127,11 @@ impl RunBody {
         *self = Self::from_columns(self.copy_columns());
     }
 
+    /// Returns the number of characters that the edits insert. It does not read the text.
+    pub fn count_inserted_characters(&self) -> u64 {
+        (self.list_edits().map(|edit| u64::from(edit.insert_count))).sum()
+    }
+
     /// Returns the uncompressed size.
     pub fn get_byte_count(&self) -> usize {
         self.tags.len() + self.operands.len() + self.times.len() + self.text.len()

@@ -468,13 +468,21 @@ impl Chunk {
     }
 
     fn decode_file_columns(&self) -> Result<(Columns, Boundaries), DecodeError> {
+        self.decode_columns::<true>()
+    }
+
+    /// Without `HAS_TEXT`, the code column is not decompressed, and each run's range of it is empty.
+    fn decode_columns<const HAS_TEXT: bool>(&self) -> Result<(Columns, Boundaries), DecodeError> {
         const SIZE_MISMATCH: DecodeError =
             DecodeError::Invalid("run sizes do not match the chunk's columns");
         let mut reader = Reader::new(&self.bytes[self.sizes_start as usize..]);
         let sizes = reader.read_compressed(15 * self.get_max_run_count())?;
         let mut read_column = || reader.read_compressed(MAX_CHUNK_BYTES).map(Vec::from);
         let (tags, operands) = (read_column()?, read_column()?);
-        let text = decode_utf8(read_column()?)?;
+        let text = match HAS_TEXT {
+            true => decode_utf8(read_column()?)?,
+            false => String::new(),
+        };
 
         let mut sizes = Reader::new(&sizes);
         let mut ends = [0u32; 3];
@@ -484,6 +492,7 @@ impl Chunk {
             for end in &mut ends {
                 *end = end.saturating_add(sizes.read_u32()?);
             }
+            ends[2] *= u32::from(HAS_TEXT);
             if !text.is_char_boundary(ends[2] as usize) {
                 return Err(SIZE_MISMATCH);
             }
@@ -505,11 +514,12 @@ impl Chunk {
 
     /// Decompresses the splices and comments, without comparing them with the headers.
     pub fn decode_file_bodies(&self) -> Result<FileBodies, DecodeError> {
-        let (columns, boundaries) = self.decode_file_columns()?;
-        Ok(FileBodies {
-            columns: Arc::new(columns),
-            boundaries,
-        })
+        self.decode_file_columns().map(FileBodies::new)
+    }
+
+    /// As [`Self::decode_file_bodies`], but the bodies have only their edits, and no text.
+    pub fn decode_file_edits(&self) -> Result<FileBodies, DecodeError> {
+        self.decode_columns::<false>().map(FileBodies::new)
     }
 
     /// Decodes the files part, and checks its splices. The runs have no times, no external IDs and
@@ -708,6 +718,13 @@ impl std::fmt::Debug for Chunk {
 }
 
 impl FileBodies {
+    fn new((columns, boundaries): (Columns, Boundaries)) -> Self {
+        Self {
+            columns: Arc::new(columns),
+            boundaries,
+        }
+    }
+
     /// Returns the body of a row of [`Chunk::decode_series`]. That of a message is empty.
     #[inline]
     pub fn get_body(&self, row_index: usize) -> Option<RunBody> {

@@ -8,7 +8,7 @@
 //! ```
 
 use cdg_delta::binary::{Reader, write_varint};
-use cdg_delta::split_at_scalar;
+use cdg_delta::{RunBody, split_at_scalar};
 
 use crate::memory::{PREFETCH_DISTANCE, prefetch_value, reserve_gradually};
 use crate::piece::Slice;
@@ -30,6 +30,8 @@ pub struct Content {
     pages: Vec<Page>,
     length: u32,
     resident_bytes: usize,
+    /// Whether only `length` is kept. Such content has no pages, and must not be read.
+    is_length_only: bool,
 }
 
 /// Concatenates ranges of a [`Content`].
@@ -126,7 +128,16 @@ impl Content {
         Self {
             pages: pages.into_iter().map(Page::Packed).collect(),
             length,
-            resident_bytes: 0,
+            ..Self::default()
+        }
+    }
+
+    /// Returns content that counts its characters from `length` on, and does not store them.
+    pub fn without_text(length: u32) -> Self {
+        Self {
+            length,
+            is_length_only: true,
+            ..Self::default()
         }
     }
 
@@ -136,6 +147,16 @@ impl Content {
 
     pub fn get_memory_bytes(&self) -> usize {
         self.resident_bytes + size_of_val(&self.pages[..])
+    }
+
+    /// Appends the characters that `body` inserts.
+    #[inline]
+    pub fn append_body(&mut self, body: &RunBody, storage: &Storage) -> Result<()> {
+        if self.is_length_only {
+            self.length += body.count_inserted_characters() as u32;
+            return Ok(());
+        }
+        self.append_text(body.get_text(), storage)
     }
 
     #[inline]

@@ -43,7 +43,7 @@ pub use queue::SpliceRun;
 pub use read::{CancelledDeletion, Deleter, Fragment, Span, TextChange};
 pub use recent_fragments::Ancestor;
 pub use storage::{BlockSource, DamagedSnapshot, Snapshot};
-pub use view::{FileView, ViewEncoder, ViewReader};
+pub use view::{FileView, ViewEncoder, ViewReader, ViewVersion};
 pub use weave::Weave;
 
 type Result<T> = std::result::Result<T, DamagedSnapshot>;

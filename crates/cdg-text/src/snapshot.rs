@@ -211,6 +211,7 @@ impl Weave {
             delta_count,
             source_bytes,
             view: None,
+            address_table: None,
         })
     }
 }

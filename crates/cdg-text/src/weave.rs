@@ -10,7 +10,7 @@ use crate::queue::RunQueue;
 use crate::storage::Storage;
 use crate::stretches::MAX_STRETCH_LENGTH;
 use crate::tree::{PieceTree, Requester};
-use crate::view::AttachedView;
+use crate::view::{AddressTable, AttachedView};
 use crate::{Result, SpliceRun};
 
 /// The size of a piece in a packed block.
@@ -35,6 +35,7 @@ pub struct Weave {
     /// The heap size of the snapshot's source.
     pub(crate) source_bytes: usize,
     pub(crate) view: Option<Box<AttachedView>>,
+    pub(crate) address_table: Option<Box<AddressTable>>,
 }
 
 impl Weave {
@@ -44,6 +45,10 @@ impl Weave {
         content
             .append_text(base_text, &Storage::default())
             .expect("no page is stored");
+        Self::from_base_content(content)
+    }
+
+    pub(crate) fn from_base_content(content: Content) -> Self {
         Self {
             tree: PieceTree::with_base_text(content.get_length()),
             content,
@@ -53,6 +58,7 @@ impl Weave {
             delta_count: 0,
             source_bytes: 0,
             view: None,
+            address_table: None,
         }
     }
 
@@ -65,8 +71,7 @@ impl Weave {
             return self.queue_long_run(graph, run);
         }
         let content_start = self.content.get_length();
-        self.content
-            .append_text(run.body.get_text(), &self.tree.storage)?;
+        self.content.append_body(&run.body, &self.tree.storage)?;
         self.delta_count += u64::from(run.count);
         self.queue
             .push_run(graph, run, content_start..self.content.get_length());

@@ -6,17 +6,19 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use cdg_graph::{ActorId, DeltaId};
+use cdg_graph::{ActorId, DeltaId, PagedVec};
 use cdg_text::Span;
 use rustc_hash::FxHashMap;
 
-use crate::index::Index;
+use crate::index::{Index, RunNumber};
 use crate::tree::FileState;
 
 /// The table is built for a read of at least this many characters for each record of the file.
 const MIN_CHARACTERS_PER_RECORD: usize = 16;
 /// The index entries of fewer records stay in the CPU cache.
 const MIN_RECORD_COUNT: usize = 4;
+/// A few actors that take turns have as many groups of records as many actors have.
+const MAX_RESERVED_ACTOR_COUNT: usize = 4096;
 
 /// Consecutive visible characters that one message caused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,10 +34,56 @@ pub struct OriginSpan {
 pub(crate) struct CauseTable<'a> {
     index: &'a Index,
     import: Option<DeltaId>,
-    /// The range of each actor in the other lists.
+    /// The range of each actor in `records`.
     actors: FxHashMap<ActorId, Range<u32>>,
-    end_sequences: Vec<u32>,
-    messages: Vec<DeltaId>,
+    records: Vec<CauseRecord>,
+}
+
+/// It has 16 bytes, so that the few records of one actor share a cache line.
+#[derive(Clone, Copy)]
+struct CauseRecord {
+    end_sequence: u32,
+    message_sequence: u32,
+    message_actor: ActorId,
+}
+
+/// Groups the records `runs` by actor, and returns the range of each. Those of one actor ascend already.
+fn group_records(
+    index: &Index,
+    runs: &PagedVec<RunNumber>,
+) -> (FxHashMap<ActorId, Range<u32>>, Vec<CauseRecord>) {
+    let listed = Vec::from_iter(runs.iter().map(|&run| {
+        let record = &index.runs[run];
+        let cause = CauseRecord {
+            end_sequence: record.get_end_sequence(),
+            message_sequence: record.message.sequence,
+            message_actor: record.message.actor,
+        };
+        (record.get_id().actor, cause)
+    }));
+    let groups = || listed.chunk_by(|left, right| left.0 == right.0);
+    let mut actors = FxHashMap::<_, Range<u32>>::default();
+    actors.reserve(groups().count().min(MAX_RESERVED_ACTOR_COUNT));
+    for group in groups() {
+        actors.entry(group[0].0).or_default().end += group.len() as u32;
+    }
+    let mut end = 0;
+    for range in actors.values_mut() {
+        let start = end;
+        end += range.end;
+        *range = start..start;
+    }
+    let mut records = vec![listed[0].1; listed.len()];
+    for group in groups() {
+        let end = &mut (actors.get_mut(&group[0].0))
+            .expect("the actor was counted")
+            .end;
+        for &(_, record) in group {
+            records[*end as usize] = record;
+            *end += 1;
+        }
+    }
+    (actors, records)
 }
 
 impl<'a> CauseTable<'a> {
@@ -46,29 +94,13 @@ impl<'a> CauseTable<'a> {
         let runs = file
             .map(|file| &file.splice_runs)
             .filter(|runs| counts.contains(&runs.len()));
-        let mut records =
-            Vec::from_iter(runs.into_iter().flat_map(|runs| runs.iter()).map(|&run| {
-                let record = &index.runs[run];
-                (
-                    record.get_id().advance_by(record.delta_count),
-                    record.message,
-                )
-            }));
-        records.sort_unstable_by_key(|&(end, _)| end);
-        let mut actors = FxHashMap::default();
-        for ((end, _), number) in records.iter().zip(0..) {
-            actors.entry(end.actor).or_insert(number..0).end = number + 1;
-        }
-        let records = records.into_iter();
-        let (end_sequences, messages) = records
-            .map(|(end, message)| (end.sequence, message))
-            .unzip();
+        let (actors, records) =
+            runs.map_or_else(Default::default, |runs| group_records(index, runs));
         Self {
             index,
             import: state.import,
             actors,
-            end_sequences,
-            messages,
+            records,
         }
     }
 
@@ -105,10 +137,11 @@ impl<'a> CauseTable<'a> {
     #[inline(always)]
     fn find_cause(&self, splice: DeltaId) -> (DeltaId, u32) {
         if let Some(range) = self.actors.get(&splice.actor) {
-            let ends = &self.end_sequences[range.start as usize..range.end as usize];
-            let index = ends.partition_point(|&end| end <= splice.sequence);
-            if let Some(&end) = ends.get(index) {
-                return (self.messages[range.start as usize + index], end);
+            let records = &self.records[range.start as usize..range.end as usize];
+            let index = records.partition_point(|record| record.end_sequence <= splice.sequence);
+            if let Some(record) = records.get(index) {
+                let message = DeltaId::new(record.message_actor, record.message_sequence);
+                return (message, record.end_sequence);
             }
         }
         let record = self.index.runs.find_record(splice);

@@ -4,6 +4,8 @@
 //! memory budget by their decoded size. A file that exceeds it is merged early, and its pieces and
 //! text move to its snapshot.
 
+use std::collections::VecDeque;
+
 use cdg_delta::{FileId, RunBody};
 use cdg_graph::{Clock, DeltaId};
 use cdg_text::SpliceRun;
@@ -11,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::snapshot_names::SnapshotNames;
 use super::weave_cache::{CachedWeave, LaterRuns, MissingRun};
-use crate::index::{Index, RunKind, RunNumber};
+use crate::index::{FileRecord, Index, RunKind, RunNumber};
 use crate::{Document, MAIN_BRANCH, Result, Source};
 
 /// Replaying this much inserted text costs about as much as replaying one more delta.
@@ -29,40 +31,80 @@ const MIN_STREAMED_FILE_COUNT: usize = 64;
 /// The size of a queued run without its edits and its text.
 const RUN_OVERHEAD_BYTES: usize = 128;
 
+impl LaterRuns {
+    /// Returns `runs` with those that the file `record` has gained. Returns `None` unless they are all in
+    /// new records, of which the weave can have no part.
+    fn add_new_runs(mut self, index: &Index, record: &FileRecord) -> Option<VecDeque<MissingRun>> {
+        let numbers = record.splice_runs.iter().rev();
+        let new_count = numbers.take_while(|&&run| run >= self.end).count();
+        let numbers = (record.splice_runs).iter_from(record.splice_runs.len() - new_count);
+        let (mut delta_count, mut is_sorted, mut previous) = (self.counts[0], true, self.end);
+        self.runs.extend(numbers.map(|&run| {
+            let record = &index.runs[run];
+            delta_count += u64::from(record.delta_count);
+            is_sorted &= std::mem::replace(&mut previous, run) <= run;
+            MissingRun {
+                run,
+                weave_index: 0,
+                id: record.get_id(),
+                end_sequence: record.get_end_sequence(),
+            }
+        }));
+        if !is_sorted {
+            self.runs.make_contiguous().sort_by_key(|run| run.run);
+        }
+        (delta_count == record.splice_count).then_some(self.runs)
+    }
+}
+
 impl CachedWeave {
-    /// Returns the number of the file's splices in the index and in the weave.
-    fn get_delta_counts(&self, index: &Index) -> [u64; 2] {
-        let record = index.files.find_record(self.file);
-        [
-            record.map_or(0, |record| record.splice_count),
-            self.weave.get_delta_count(),
-        ]
+    /// As [`Self::list_missing_runs`], in ascending order.
+    fn take_missing_runs(&mut self, index: &Index) -> VecDeque<MissingRun> {
+        let later = std::mem::take(&mut self.later_runs);
+        let Some(record) = index.files.find_record(self.file) else {
+            return VecDeque::new();
+        };
+        let extended = (later.counts[1] == self.weave.get_delta_count())
+            .then(|| later.add_new_runs(index, record));
+        extended.flatten().unwrap_or_else(|| {
+            let mut runs = Vec::from_iter(self.list_missing_runs(index, record));
+            runs.reverse();
+            runs.sort_by_key(|run| run.run);
+            runs.into()
+        })
     }
 
-    /// As [`Self::list_missing_runs`], in descending order.
-    fn take_missing_runs(&mut self, index: &Index) -> Vec<MissingRun> {
-        match self.later_runs.take() {
-            Some(later) if later.counts == self.get_delta_counts(index) => later.runs,
-            _ => {
-                let mut runs = Vec::from_iter(self.list_missing_runs(index));
-                runs.sort_by_key(|run| std::cmp::Reverse(run.run));
-                runs
-            }
+    /// Keeps `runs`, which are all that the weave lacks, for [`Self::take_missing_runs`].
+    fn keep_missing_runs(&mut self, index: &Index, mut runs: VecDeque<MissingRun>) {
+        // Of the records that arrive later, such a weave may already have some.
+        if self.has_unknown_deltas {
+            return;
         }
+        if runs.is_empty() {
+            runs.shrink_to_fit();
+        }
+        let record = index.files.find_record(self.file);
+        self.later_runs = LaterRuns {
+            counts: [
+                record.map_or(0, |record| record.splice_count),
+                self.weave.get_delta_count(),
+            ],
+            end: index.runs.get_next_number(),
+            runs,
+        };
     }
 
     /// Lists the splices that the weave lacks, on all branches, with the weave index 0.
-    fn list_missing_runs(&self, index: &Index) -> impl Iterator<Item = MissingRun> {
-        let record = index.files.find_record(self.file);
-        let mut missing_count = match record {
-            Some(record) if !self.has_unknown_deltas => record
-                .splice_count
-                .wrapping_sub(self.weave.get_delta_count()),
-            _ => u64::MAX,
+    fn list_missing_runs(
+        &self,
+        index: &Index,
+        record: &FileRecord,
+    ) -> impl Iterator<Item = MissingRun> {
+        let mut missing_count = match self.has_unknown_deltas {
+            true => u64::MAX,
+            false => (record.splice_count).wrapping_sub(self.weave.get_delta_count()),
         };
-        let runs = record
-            .into_iter()
-            .flat_map(|record| record.splice_runs.iter().rev());
+        let runs = record.splice_runs.iter().rev();
         let runs = runs.map_while(move |&run| {
             let (mut id, end_sequence) =
                 (index.runs[run].get_id(), index.runs[run].get_end_sequence());
@@ -81,7 +123,7 @@ impl CachedWeave {
         runs.filter(|run| run.id.sequence < run.end_sequence)
     }
 
-    /// Lists the splices to merge for a read of the versions `clocks`, with the weave index 0.
+    /// Lists the splices to merge for a read of the versions `clocks`, in ascending order and with the weave index 0.
     pub(super) fn select_needed_runs(
         &mut self,
         index: &Index,
@@ -90,17 +132,23 @@ impl CachedWeave {
         let Some(&new_clock) = clocks.iter().rfind(|&&clock| clock != self.last_clock) else {
             return Vec::new();
         };
-        (self.last_clock, self.later_runs) = (new_clock, None);
-        let mut missing = Vec::from_iter(self.list_missing_runs(index));
+        self.last_clock = new_clock;
+        let mut missing = Vec::from(self.take_missing_runs(index));
         let missing_count = missing.len();
         // Reading the past, or another branch, must not pay for the runs outside its version.
         if self.deferral_count < MAX_DEFERRAL_COUNT
             && !index.graph.is_latest(new_clock, missing_count)
         {
+            // An actor's runs are mostly adjacent, and share one lookup.
+            let mut last_actor = None;
             missing.retain(|run| {
-                clocks
-                    .iter()
-                    .any(|&clock| index.graph.includes(clock, run.id))
+                let actor = run.id.actor;
+                last_actor.take_if(|(other, _)| *other != actor);
+                let (_, included_count) = *last_actor.get_or_insert_with(|| {
+                    let get_count = |&clock| index.graph.get_included_count(clock, actor);
+                    (actor, clocks.iter().map(get_count).fold(0, u32::max))
+                });
+                run.id.sequence < included_count
             });
         }
         self.deferral_count = if missing.len() == missing_count {
@@ -111,7 +159,6 @@ impl CachedWeave {
         self.has_unknown_deltas =
             self.has_unknown_deltas && !self.weave.is_within_graph(&index.graph);
         self.merge_count += u64::from(!missing.is_empty());
-        missing.reverse();
         missing
     }
 }
@@ -288,15 +335,14 @@ impl<S: Source> Document<S> {
         let (mut runs, mut later_runs) = (Vec::new(), Vec::new());
         for (cached, weave_index) in weaves.iter_mut().zip(0..) {
             let mut missing = cached.take_missing_runs(&self.index);
-            while let Some(run) = missing.pop_if(|run| run.run < end) {
-                runs.push(MissingRun { weave_index, ..run });
-            }
+            let due_count = missing.partition_point(|run| run.run < end);
+            let due_runs = missing.drain(..due_count);
+            runs.extend(due_runs.map(|run| MissingRun { weave_index, ..run }));
             later_runs.push(missing);
         }
         self.queue_runs(weaves, runs, weaves.len())?;
         for (cached, runs) in weaves.iter_mut().zip(later_runs) {
-            let counts = cached.get_delta_counts(&self.index);
-            cached.later_runs = (!runs.is_empty()).then(|| LaterRuns { counts, runs }.into());
+            cached.keep_missing_runs(&self.index, runs);
         }
         self.loader.evict_chunks(0);
         Ok(())

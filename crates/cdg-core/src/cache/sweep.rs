@@ -100,7 +100,6 @@ impl<S: Source> Document<S> {
                     false => 0,
                 };
                 let mut runs = cached.select_needed_runs(&self.index, clocks);
-                runs.sort_by_key(|run| run.run);
                 runs.reverse();
                 sweep.unfinished_bytes += charged_bytes;
                 sweep.weaves.push(cached);

@@ -1,7 +1,7 @@
 //! Lets a read of many files wait for the head view that it has requested.
 //!
 //! The large files go last. If the view is still missing then, the read waits about as long as their merge
-//! would take, so a view that never arrives at most doubles that time.
+//! would take, so a view that never arrives at most doubles that time. It first builds their address tables.
 
 use std::time::Duration;
 
@@ -25,9 +25,10 @@ impl<S: Source> Document<S> {
         mut visit: impl FnMut(&mut Self, WeaveGroup) -> Result<bool>,
     ) -> Result<()> {
         let was_confirmed = !self.has_doubtful_reads();
-        let mut free_bytes = match std::mem::take(&mut self.head_view.is_requested) {
-            true => self.options.get_replay_budget(),
-            false => 0,
+        let requested_key = self.head_view.requested_key.take();
+        let mut free_bytes = match requested_key {
+            Some(_) => self.options.get_replay_budget(),
+            None => 0,
         };
         let (mut deferred, mut edit_count) = (WeaveGroup::new(), 0);
         let result = self.visit_weave_groups(states, clocks, |document, mut group| {
@@ -44,8 +45,13 @@ impl<S: Source> Document<S> {
             visit(document, group)
         });
         let result = result.and_then(|is_complete| {
-            if !is_complete || deferred.is_empty() {
+            let Some(key) = requested_key.filter(|_| is_complete && !deferred.is_empty()) else {
                 return Ok(is_complete);
+            };
+            for (_, cached) in &mut deferred {
+                if self.is_head_view_pending(&key) {
+                    cached.weave.prepare_view();
+                }
             }
             let timeout = TIMEOUT_PER_EDIT.mul_f64(edit_count as f64).min(MAX_TIMEOUT);
             self.loader.source.wait_for_head_view(timeout);

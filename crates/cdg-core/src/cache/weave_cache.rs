@@ -1,5 +1,7 @@
 //! The merged files that are in memory.
 
+use std::collections::VecDeque;
+
 use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId};
 use cdg_text::Weave;
@@ -48,12 +50,16 @@ pub(super) struct MissingRun {
     pub end_sequence: u32,
 }
 
-/// The missing runs that a step of preparation has left. Listing them in every step would
-/// take quadratic time while the download is ahead.
+/// The missing runs that a step of preparation has left. The next listing only adds those that have
+/// arrived since. The default is the list of an empty weave in an empty index.
+#[derive(Default)]
 pub(super) struct LaterRuns {
-    /// The list is valid while the index and the weave have these numbers of its splices.
+    /// The numbers of the file's splices in the index and in the weave, when `runs` was complete.
     pub counts: [u64; 2],
-    pub runs: Vec<MissingRun>,
+    /// The number of the index's next record at that time.
+    pub end: RunNumber,
+    /// In ascending order.
+    pub runs: VecDeque<MissingRun>,
 }
 
 pub(crate) struct CachedWeave {
@@ -63,7 +69,7 @@ pub(crate) struct CachedWeave {
     pub(super) offsets: OffsetCache,
     /// Whether the weave's snapshot had deltas that the graph lacked.
     pub has_unknown_deltas: bool,
-    pub(super) later_runs: Option<Box<LaterRuns>>,
+    pub(super) later_runs: LaterRuns,
     /// The number of reads since the weave last had all runs.
     pub deferral_count: u32,
     /// The number of reads that added runs since the weave was loaded or prepared.

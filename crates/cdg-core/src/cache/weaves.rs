@@ -164,7 +164,7 @@ impl<S: Source> Document<S> {
             loaded_bytes: weave.get_memory_bytes(),
             weave,
             offsets: OffsetCache::default(),
-            later_runs: None,
+            later_runs: Default::default(),
             deferral_count: 0,
             merge_count: 0,
             last_clock: Clock::default(),
@@ -200,7 +200,9 @@ impl<S: Source> Document<S> {
 
     pub(super) fn insert_weave(&mut self, cached: Box<CachedWeave>) {
         let byte_count = cached.get_memory_bytes();
-        let is_pending = cached.weave.has_unmerged_runs()
+        // A read leaves a single insertion unmerged.
+        let is_read = cached.merge_count > 0 && cached.weave.find_single_insertion().is_some();
+        let is_pending = (cached.weave.has_unmerged_runs() && !is_read)
             || (!cached.is_live() && cached.needs_snapshot(self.options));
         let weaves = match is_pending {
             true => &mut self.weaves.pending,

@@ -23,7 +23,7 @@ const BATCH_CHUNK_COUNT: usize = 16;
 
 #[derive(Default)]
 struct FileMerger {
-    /// The runs that `encoder` lacks. Their bodies keep their chunks in memory.
+    /// The runs that `encoder` lacks. Their bodies have no text, and keep their chunks' edits in memory.
     pending_runs: Vec<SpliceRun>,
     splice_count: u64,
     /// `None` while the file is small.
@@ -43,7 +43,7 @@ impl FileMerger {
         let is_included = |run: &mut SpliceRun| index.graph.includes(clock, run.id);
         for run in self.pending_runs.extract_if(.., is_included) {
             let free_count = MAX_CONTENT_LENGTH - encoder.get_weave().get_character_count();
-            self.is_too_long |= run.body.get_byte_count() > free_count as usize;
+            self.is_too_long |= run.body.count_inserted_characters() > free_count.into();
             match index.revivals.get(&run.id) {
                 _ if self.is_too_long => break,
                 Some(&revival) => {
@@ -80,7 +80,7 @@ fn summarize_splices(index: &Index, file: FileId, clock: Clock) -> (u64, u64) {
 }
 
 fn decode_chunks(chunks: &[Chunk]) -> Result<Vec<(SeriesTable, FileBodies)>> {
-    let decode = |chunk: &Chunk| Ok((chunk.decode_series()?, chunk.decode_file_bodies()?));
+    let decode = |chunk: &Chunk| Ok((chunk.decode_series()?, chunk.decode_file_edits()?));
     let decoded: Result<_, _> = chunks.par_iter().map(decode).collect();
     decoded.map_err(Error::InvalidChunk)
 }

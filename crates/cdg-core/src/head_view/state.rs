@@ -11,7 +11,7 @@ use cdg_text::FileView;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::format::HeadView;
+use super::format::{HeadView, HeadViewKey};
 
 /// What a document has done with head views.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,8 +54,8 @@ pub(crate) struct HeadViewUsage {
     /// The used files of the views that have been freed.
     released_file_count: usize,
     pub(super) has_mismatch: Arc<AtomicBool>,
-    /// Whether the source is fetching the view for the read that starts next.
-    pub is_requested: bool,
+    /// The view that the source is fetching for the read that starts next.
+    pub requested_key: Option<HeadViewKey>,
     /// The last offered view, and the delta count at which it was found inapplicable, if it was.
     pub(super) last_offer: Option<(Arc<HeadView>, Option<u64>)>,
 }

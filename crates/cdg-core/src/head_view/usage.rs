@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use cdg_delta::FileId;
 use cdg_graph::DeltaId;
-use cdg_text::{FileView, Weave};
+use cdg_text::{FileView, ViewVersion, Weave};
 
 use super::format::{ENGINE_VERSION, HeadViewKey, compute_redaction_digest};
 use super::state::{AcceptedView, HeadViewStatus};
@@ -38,8 +38,15 @@ impl<S: Source> Document<S> {
         if self.is_head_view_expected() {
             let version = self.index.graph.reduce_frontier(version);
             let key = HeadViewKey::new(&self.index, (0, 0), version);
-            self.head_view.is_requested = self.loader.source.request_head_view(key);
+            let is_requested = self.loader.source.request_head_view(key.clone());
+            self.head_view.requested_key = is_requested.then_some(key);
         }
+    }
+
+    /// Returns whether the view of `key` may still arrive.
+    pub(crate) fn is_head_view_pending(&self, key: &HeadViewKey) -> bool {
+        let view = self.loader.source.get_head_view();
+        self.is_head_view_expected() && view.is_none_or(|view| !view.key.has_same_files(key))
     }
 
     /// Accepts the source's view, once the document has its deltas and exactly its redactions.
@@ -63,11 +70,12 @@ impl<S: Source> Document<S> {
         };
         self.head_view.last_offer = Some((view.clone(), None));
         self.head_view.retire_view();
+        let version = ViewVersion::new(clock);
         let files = view.files.iter().map(|(file, bytes)| {
             let has_mismatch = self.head_view.has_mismatch.clone();
             (
                 *file,
-                FileView::new(bytes.clone(), clock, has_mismatch).into(),
+                FileView::new(bytes.clone(), version.clone(), has_mismatch).into(),
             )
         });
         self.head_view.current = Some(AcceptedView {

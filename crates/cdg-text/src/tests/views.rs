@@ -8,7 +8,7 @@ use rand::prelude::*;
 
 use super::snapshots::{decode_blocks, encode_blocks};
 use super::{History, list_origins};
-use crate::{FileView, ViewEncoder, Weave};
+use crate::{FileView, ViewEncoder, ViewVersion, Weave};
 
 const SEED_COUNT: u64 = 600;
 
@@ -105,7 +105,7 @@ impl History {
             Arc::<AtomicBool>::default(),
         );
         (
-            FileView::new(bytes.into(), clock, is_rejected.clone()).into(),
+            FileView::new(bytes.into(), ViewVersion::new(clock), is_rejected.clone()).into(),
             is_rejected,
         )
     }
@@ -127,6 +127,9 @@ fn reads_through_views_match_the_model() {
         };
         let (view, is_rejected) = history.create_view(bytes, &tips);
         let mut weave = history.create_unmerged_weave();
+        if seed % 5 < 2 {
+            weave.prepare_view();
+        }
         weave.attach_view(Some(&view));
         let has_view = history.check_view_read(&mut weave, &tips);
         view_read_count += u64::from(has_view);

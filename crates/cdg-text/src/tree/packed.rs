@@ -140,6 +140,17 @@ impl PieceTree {
         Ok(read(pieces, &deletions))
     }
 
+    /// As [`Self::map_pieces`], for a reader of insertions only. Later deletions divide no packed piece.
+    pub fn map_rows<T>(&self, leaf: &Leaf, read: impl FnOnce(&[Piece]) -> T) -> Result<T> {
+        let Some(block) = &leaf.block else {
+            return Ok(read(leaf.get_pieces()));
+        };
+        let (mut reader, mut deletions) = (BlockReader::take(), DeletionLists::default());
+        let (storage, stretches) = (&self.storage, &self.stretches);
+        let rows = reader.decode_pieces(block, storage, stretches, &mut deletions, |_| false)?;
+        Ok(read(rows))
+    }
+
     /// Counts the packed leaf `number` at the selected version.
     #[inline(never)]
     pub(super) fn recount_packed_leaf(&mut self, number: u32) -> Result<()> {

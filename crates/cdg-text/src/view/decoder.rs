@@ -33,17 +33,27 @@ struct LocatedSpan {
     included_count: u32,
 }
 
-struct AddressTable {
-    /// Those of one source are adjacent, and in content order.
+/// The insertions of a weave by their addresses. It depends on no view, so it can be built while one is fetched.
+pub(crate) struct AddressTable {
+    /// That of the weave, which must not gain further deltas.
+    pub(super) delta_count: u64,
+    actors: Actors,
+    /// Those of one actor are adjacent, and in content order.
     insertions: Vec<Insertion>,
     /// One for each of `insertions`. A search touches only these.
     end_addresses: Vec<u32>,
-    /// By the numbers of the view.
-    sources: Vec<SourceRange>,
+    /// The base text, and then the actors with an insertion, in ascending order.
+    ranges: Vec<ActorRange>,
+}
+
+struct ActorRange {
+    actor: ActorId,
+    indexes: Range<u32>,
+    first_sequence: u32,
 }
 
 impl AddressTable {
-    fn new(graph: &Graph, view: &FileView, actors: &Actors, insertions: Vec<Insertion>) -> Self {
+    fn new(delta_count: u64, actors: Actors, insertions: Vec<Insertion>) -> Self {
         let mut ranges = vec![0..0; actors.actors.len()];
         for insertion in &insertions {
             ranges[insertion.get_actor_index()].end += 1;
@@ -61,58 +71,83 @@ impl AddressTable {
             *end += 1;
         }
         let mut end_addresses = Vec::with_capacity(table.len());
-        for range in &ranges {
-            let insertions = &mut table[range.start as usize..range.end as usize];
+        let mut actor_ranges = Vec::with_capacity(ranges.len());
+        for (indexes, &actor) in ranges.into_iter().zip(&actors.actors) {
+            let insertions = &mut table[indexes.start as usize..indexes.end as usize];
             insertions.sort_unstable_by_key(|insertion| insertion.content_start);
             let mut address = 0u32;
             end_addresses.extend(insertions.iter().map(|insertion| {
                 address = address.wrapping_add(insertion.length);
                 address
             }));
+            if actor_ranges.is_empty() || !insertions.is_empty() {
+                actor_ranges.push(ActorRange {
+                    actor,
+                    indexes,
+                    first_sequence: insertions.first().map_or(0, |first| first.sequence),
+                });
+            }
         }
-        let mut order = Vec::from_iter(actors.actors.iter().copied().zip(0..));
-        order[1..].sort_unstable_by_key(|&(actor, _)| actor);
-        let sources = order.into_iter().filter_map(|(actor, index): (_, usize)| {
-            let indexes = ranges[index].clone();
-            let included_count = match index {
-                0 => u32::MAX,
-                _ => graph.get_included_count(view.clock, actor),
-            };
-            let is_included = index == 0
-                || !indexes.is_empty() && table[indexes.start as usize].sequence < included_count;
-            is_included.then_some(SourceRange {
-                indexes,
-                end_address: 0,
-                included_count,
-            })
-        });
+        actor_ranges[1..].sort_unstable_by_key(|range| range.actor);
         Self {
-            sources: sources.collect(),
+            delta_count,
+            actors,
             insertions: table,
             end_addresses,
+            ranges: actor_ranges,
         }
     }
 
     fn get_base_length(&self) -> u32 {
-        let base_addresses = &self.end_addresses[..self.sources[0].indexes.end as usize];
+        let base_addresses = &self.end_addresses[..self.ranges[0].indexes.end as usize];
         base_addresses.last().copied().unwrap_or(0)
     }
 
-    /// Finds the first insertion of a span. Returns `None` if its source or addresses are out of range.
+    /// Lists the sources of `view` by their numbers.
+    fn list_sources(&self, graph: &Graph, view: &FileView) -> Vec<SourceRange> {
+        let counts = view.version.get_included_counts(graph);
+        let mut sources = Vec::with_capacity(self.ranges.len());
+        for (index, range) in self.ranges.iter().enumerate() {
+            let included_count = match index {
+                0 => u32::MAX,
+                _ => counts.get(&range.actor).copied().unwrap_or(0),
+            };
+            sources.extend(
+                (range.first_sequence < included_count).then(|| SourceRange {
+                    indexes: range.indexes.clone(),
+                    end_address: 0,
+                    included_count,
+                }),
+            );
+        }
+        sources
+    }
+
+    /// Returns a span with all the insertions of its source, or `None` if that or an address is out of range.
     #[inline(always)]
-    fn locate_span(&mut self, (source, jump, length): (u64, i64, u64)) -> Option<LocatedSpan> {
-        let source = self.sources.get_mut(usize::try_from(source).ok()?)?;
+    fn start_span(
+        &self,
+        sources: &mut [SourceRange],
+        (source, jump, length): (u64, i64, u64),
+    ) -> Option<LocatedSpan> {
+        let source = sources.get_mut(usize::try_from(source).ok()?)?;
         let start = u32::try_from(jump.checked_add(source.end_address.into())?).ok()?;
         source.end_address = start.checked_add(u32::try_from(length).ok()?)?;
-        let mut indexes = source.indexes.clone();
-        let ends = &self.end_addresses[indexes.start as usize..indexes.end as usize];
-        indexes.start += ends.partition_point(|&end| end <= start) as u32;
-        prefetch_value(self.insertions.get(indexes.start as usize)?);
+        let middle = source.indexes.start.midpoint(source.indexes.end);
+        prefetch_value(self.end_addresses.get(middle as usize)?);
         Some(LocatedSpan {
             addresses: start..source.end_address,
-            indexes,
+            indexes: source.indexes.clone(),
             included_count: source.included_count,
         })
+    }
+
+    /// Finds the first insertion of `span`.
+    #[inline(always)]
+    fn locate_span(&self, span: &mut LocatedSpan) {
+        let ends = &self.end_addresses[span.indexes.start as usize..span.indexes.end as usize];
+        span.indexes.start += ends.partition_point(|&end| end <= span.addresses.start) as u32;
+        (self.insertions.get(span.indexes.start as usize)).map(prefetch_value);
     }
 
     /// Appends the characters of `span`. Returns `None` if the version lacks any of them.
@@ -159,15 +194,20 @@ impl ContentSet {
 }
 
 impl Weave {
-    /// Lists all insertions: those of the tree, and then those of the queue.
-    fn list_insertions(&self, actors: &mut Actors) -> Result<Vec<Insertion>> {
+    /// Indexes all insertions: those of the tree, and those of the queue.
+    pub(super) fn build_address_table(&self) -> Result<AddressTable> {
+        let actor_count = self.queue.get_actor_count() + self.tree.stretches.list_actors().count();
+        let mut actors = Actors {
+            actors: vec![ActorId(0)],
+            indexes: FxHashMap::with_capacity_and_hasher(actor_count, Default::default()),
+        };
         let (tree, runs) = (&self.tree, self.queue.list_runs());
         let queued_start = runs.first().map_or(u32::MAX, |run| run.content.start);
         let capacity = tree.get_packed_piece_count() + self.queue.edit_count;
         let mut insertions = Vec::with_capacity(capacity);
         let mut sources = vec![None; tree.stretches.list_stretches().len()];
         for leaf in tree.list_leaves(0).filter(|_| queued_start > 0) {
-            tree.map_pieces(leaf, |pieces, _| {
+            tree.map_rows(leaf, |pieces| {
                 let pieces = pieces.iter().filter(|piece| {
                     !piece.is_sentinel() && piece.content_start < queued_start && piece.length > 0
                 });
@@ -197,24 +237,27 @@ impl Weave {
                 insertions.extend((insertion.length > 0).then_some(insertion))
             });
         }
-        Ok(insertions)
+        Ok(AddressTable::new(self.delta_count, actors, insertions))
     }
 
     /// Returns `None` if `view` is for another base text, or rejects it if it is malformed.
-    pub(super) fn decode_view(&self, graph: &Graph, view: &FileView) -> Result<Option<Spans>> {
-        let mut actors = Actors {
-            actors: vec![ActorId(0)],
-            indexes: FxHashMap::default(),
+    pub(super) fn decode_view(
+        &self,
+        graph: &Graph,
+        view: &FileView,
+        table: Option<Box<AddressTable>>,
+    ) -> Result<Option<Spans>> {
+        let table = match table.filter(|table| table.delta_count == self.delta_count) {
+            Some(table) => *table,
+            None => self.build_address_table()?,
         };
-        let insertions = self.list_insertions(&mut actors)?;
-        let table = AddressTable::new(graph, view, &actors, insertions);
         let mut reader = Reader::new(&view.bytes);
         let span_count = reader.take_varint().unwrap_or(u64::MAX);
         if (reader.take_varint()).is_some_and(|length| length != u64::from(table.get_base_length()))
         {
             return Ok(None);
         }
-        let spans = self.decode_spans(reader, span_count, table, actors);
+        let spans = self.decode_spans(reader, span_count, table.list_sources(graph, view), table);
         if spans.is_none() {
             view.record_comparison(false);
         }
@@ -225,8 +268,8 @@ impl Weave {
         &self,
         mut reader: Reader<'_>,
         span_count: u64,
-        mut table: AddressTable,
-        actors: Actors,
+        mut source_ranges: Vec<SourceRange>,
+        table: AddressTable,
     ) -> Option<Spans> {
         let content_length = self.content.get_length() as usize;
         let span_count =
@@ -242,12 +285,16 @@ impl Weave {
         let mut batch = Vec::with_capacity(BATCH_SPAN_COUNT);
         for start in (0..span_count).step_by(BATCH_SPAN_COUNT) {
             for _ in start..span_count.min(start + BATCH_SPAN_COUNT) {
-                batch.push(table.locate_span((
-                    sources.take_varint()?,
-                    jumps.take_signed()?,
-                    lengths.take_varint()?,
-                ))?);
+                batch.push(table.start_span(
+                    &mut source_ranges,
+                    (
+                        sources.take_varint()?,
+                        jumps.take_signed()?,
+                        lengths.take_varint()?,
+                    ),
+                )?);
             }
+            batch.iter_mut().for_each(|span| table.locate_span(span));
             (batch.drain(..)).try_for_each(|span| table.append_span(span, &mut insertions))?;
             for &insertion in &insertions[end_offsets.len()..] {
                 listed.insert(insertion)?;
@@ -256,7 +303,7 @@ impl Weave {
             }
         }
         Some(Spans {
-            actors,
+            actors: table.actors,
             insertions,
             end_offsets,
         })

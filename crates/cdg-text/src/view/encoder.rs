@@ -4,6 +4,7 @@ use cdg_delta::binary::{write_compressed, write_signed, write_varint};
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
+use crate::content::Content;
 use crate::{Result, SpliceRun, Weave};
 
 /// Higher levels gain under 2%, because the columns have few repeats.
@@ -41,7 +42,7 @@ impl ViewEncoder {
     /// A view holds no text, so it needs only the length of the base text.
     pub fn new(base_length: u32) -> Self {
         let mut encoder = Self {
-            weave: Weave::new(&" ".repeat(base_length as usize)),
+            weave: Weave::from_base_content(Content::without_text(base_length)),
             sources: vec![Source {
                 first_insertion: None,
                 character_count: 0,
@@ -54,12 +55,12 @@ impl ViewEncoder {
         encoder
     }
 
-    /// Returns the weave, to which only [`Self::queue_run`] may add splices.
+    /// Returns the weave, to which only [`Self::queue_run`] may add splices. It has no text to read.
     pub fn get_weave(&mut self) -> &mut Weave {
         &mut self.weave
     }
 
-    /// See [`Weave::queue_run`].
+    /// See [`Weave::queue_run`]. The body of `run` need not have its text.
     pub fn queue_run(&mut self, graph: &Graph, run: &SpliceRun) -> Result<()> {
         let start = self.weave.get_character_count();
         self.weave.queue_run(graph, run)?;

@@ -29,10 +29,11 @@ use std::sync::atomic::Ordering;
 use cdg_delta::binary::Reader;
 use cdg_graph::{Clock, Graph};
 
+pub(crate) use self::decoder::AddressTable;
 use self::edited_spans::EditedSpans;
 pub use self::encoder::ViewEncoder;
 pub(crate) use self::file_view::AttachedView;
-pub use self::file_view::FileView;
+pub use self::file_view::{FileView, ViewVersion};
 pub use self::reader::ViewReader;
 use self::spans::Spans;
 use crate::tree::Requester;
@@ -45,7 +46,7 @@ impl Weave {
     /// Lets [`Self::create_view_reader`] use `view` until the next merge, instead of any other view.
     #[inline]
     pub fn attach_view(&mut self, view: Option<&Arc<FileView>>) {
-        let attached = self.view.take();
+        let (attached, table) = (self.view.take(), self.address_table.take());
         let is_useful = |view: &&Arc<FileView>| !view.is_compared.load(Ordering::Relaxed);
         let Some(view) = view.filter(is_useful) else {
             return;
@@ -54,11 +55,18 @@ impl Weave {
             self.has_unmerged_runs().then(|| {
                 Box::new(AttachedView {
                     view: view.clone(),
+                    table,
                     spans: None,
                     edited: None,
                 })
             })
         });
+    }
+
+    /// Does the part of decoding a view that needs only the weave. The next [`Self::attach_view`] uses or drops it.
+    pub fn prepare_view(&mut self) {
+        // The decoding of the view reports a damaged snapshot.
+        self.address_table = self.build_address_table().ok().map(Box::new);
     }
 
     /// Returns the number of edits whose merge a view would postpone.
@@ -75,7 +83,7 @@ impl Weave {
     pub fn compare_view(&mut self, graph: &Graph, view: &FileView) -> Result<()> {
         self.merge_queue(graph)?;
         if !view.is_compared.load(Ordering::Relaxed) {
-            match self.decode_view(graph, view)? {
+            match self.decode_view(graph, view, None)? {
                 Some(spans) => self.compare_spans(graph, view, &spans)?,
                 None => view.record_comparison(false),
             }
@@ -97,7 +105,7 @@ impl Weave {
     }
 
     fn compare_spans(&mut self, graph: &Graph, view: &FileView, spans: &Spans) -> Result<()> {
-        (self.tree).select_version_for(graph, view.clock, Requester::Reader)?;
+        (self.tree).select_version_for(graph, view.version.clock, Requester::Reader)?;
         let (mut ranges, mut expected, mut is_equal) = (spans.list_content_ranges(), 0..0, true);
         self.tree.visit_slices(0..u32::MAX, |_, slices| {
             for slice in slices {
@@ -134,18 +142,18 @@ impl Weave {
         clock: Clock,
         attached: &mut AttachedView,
     ) -> Result<bool> {
-        let view = &*attached.view;
+        let (view, table) = (&*attached.view, attached.table.take());
         if view.is_rejected() || !self.has_unmerged_runs() {
             return Ok(false);
         }
         if (attached.edited.as_ref()).is_some_and(|(selected, _)| *selected == clock) {
             return Ok(true);
         }
-        let Some(runs) = self.list_later_runs(graph, view.clock, clock) else {
+        let Some(runs) = self.list_later_runs(graph, view.version.clock, clock) else {
             return Ok(false);
         };
         if attached.spans.is_none() && self.is_worth_decoding(view) {
-            attached.spans = self.decode_view(graph, view)?;
+            attached.spans = self.decode_view(graph, view, table)?;
         }
         let spans = attached.spans.as_mut();
         let edited = spans.and_then(|spans| EditedSpans::new(spans, &self.queue, &runs));

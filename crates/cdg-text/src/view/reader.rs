@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use cdg_delta::EditKind;
 use cdg_graph::{Clock, DeltaId, Graph};
 
 use super::edited_spans::{EditedSpans, Part};
@@ -19,6 +20,8 @@ pub struct ViewReader<'a> {
     graph: &'a Graph,
     clock: Clock,
     has_view: bool,
+    /// The whole text, if the version has the weave's only edit.
+    single_span: Option<Span>,
 }
 
 impl Actors {
@@ -34,13 +37,34 @@ impl Actors {
 }
 
 impl Weave {
+    /// Returns the span of the whole text, if the weave's only splice is queued and inserts that text.
+    /// Most files are written once, and reading one then needs no tree.
+    #[inline]
+    pub fn find_single_insertion(&self) -> Option<Span> {
+        let ([run], 1) = (self.queue.list_runs(), self.delta_count) else {
+            return None;
+        };
+        let edit = self.queue.list_edits(run).next()?;
+        let is_whole_text = self.has_unmerged_runs()
+            && (edit.kind, edit.offset) == (EditKind::Insert, 0)
+            && run.content == (0..edit.insert_count);
+        is_whole_text.then_some(Span {
+            length: edit.insert_count,
+            origin: Some(DeltaId::new(run.actor, run.sequences.start)),
+            is_typed: false,
+        })
+    }
+
     #[inline]
     pub fn create_view_reader<'a>(
         &'a mut self,
         graph: &'a Graph,
         clock: Clock,
     ) -> Result<ViewReader<'a>> {
+        let is_included = |span: &Span| span.origin.is_some_and(|id| graph.includes(clock, id));
         Ok(ViewReader {
+            single_span: (self.find_single_insertion())
+                .filter(|span| self.view.is_none() && is_included(span)),
             has_view: self.select_view(graph, clock)?,
             weave: self,
             graph,
@@ -61,9 +85,10 @@ impl ViewReader<'_> {
     }
 
     pub fn get_length(&mut self) -> Result<u32> {
-        match self.find_view() {
-            Some((_, edited)) => Ok(edited.length),
-            None => self.weave.get_length(self.graph, self.clock),
+        match (self.single_span, self.find_view()) {
+            (Some(span), _) => Ok(span.length),
+            (_, Some((_, edited))) => Ok(edited.length),
+            _ => self.weave.get_length(self.graph, self.clock),
         }
     }
 
@@ -73,6 +98,12 @@ impl ViewReader<'_> {
 
     /// Reads the whole text.
     pub fn read_with_spans(&mut self, mut visit: impl FnMut(Span)) -> Result<String> {
+        if let Some(span) = self.single_span {
+            visit(span);
+            let mut reader = self.weave.content.create_reader(span.length);
+            reader.append_range(0, span.length);
+            return reader.finish(&self.weave.tree.storage);
+        }
         let Some((spans, edited)) = self.find_view() else {
             return (self.weave).read_with_spans(self.graph, self.clock, 0..u32::MAX, visit);
         };

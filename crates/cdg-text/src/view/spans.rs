@@ -43,6 +43,9 @@ pub(super) struct Actors {
 
 impl Actors {
     pub fn intern_actor(&mut self, actor: ActorId) -> u32 {
+        if self.actors[1..].last() == Some(&actor) {
+            return self.actors.len() as u32 - 1;
+        }
         *self.indexes.entry(actor).or_insert_with(|| {
             self.actors.push(actor);
             self.actors.len() as u32 - 1
