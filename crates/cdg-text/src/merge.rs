@@ -66,6 +66,16 @@ impl Weave {
         Ok(())
     }
 
+    /// As [`Self::merge_queue`], but the last bulk layer stays open.
+    pub(crate) fn resolve_queue(&mut self, graph: &Graph) -> Result<()> {
+        self.extend_open_layer(graph)?;
+        self.merge_layers(graph, self.plan_queue(graph))?;
+        if self.layer.is_none() {
+            self.queue.release_merged_runs();
+        }
+        Ok(())
+    }
+
     fn has_long_segments(&self) -> bool {
         self.layer.is_none()
             && self.queue.edit_count > self.queue.segments.len() * MAX_RESOLVED_MEAN_EDIT_COUNT

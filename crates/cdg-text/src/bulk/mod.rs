@@ -10,10 +10,12 @@
 //! | [`view`] | lists the text at a segment's parents as ranges of the tree and of patches |
 //! | [`resolve`] | converts a patch's offsets to points |
 //! | [`write`] | writes the merged pieces in order, as packed blocks |
+//! | [`undeleted`] | lists the text of all deltas without writing the pieces |
 
 mod plan;
 mod resolve;
 mod sort;
+mod undeleted;
 mod view;
 mod write;
 

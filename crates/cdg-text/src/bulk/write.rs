@@ -174,7 +174,7 @@ impl Layer {
     }
 
     /// Returns for each patch the index of the first of the sorted `points` in it or in a later one.
-    fn list_cursors(&self, points: impl Iterator<Item = Point>) -> Vec<u32> {
+    pub(super) fn list_cursors(&self, points: impl Iterator<Item = Point>) -> Vec<u32> {
         let (mut points, mut index) = (points.peekable(), 0);
         let starts = self
             .patches

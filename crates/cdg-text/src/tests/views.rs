@@ -45,7 +45,11 @@ impl History {
             .unwrap();
         }
         let clock = self.graph.get_clock(tips).unwrap();
-        encoder.encode_view(&self.graph, clock).unwrap()
+        let bytes = encoder.encode_view(&self.graph, clock).unwrap();
+        // The first view may come from an open layer, and the second comes from the tree.
+        encoder.get_weave().merge_runs(&self.graph).unwrap();
+        assert_eq!(encoder.encode_view(&self.graph, clock).unwrap(), bytes);
+        bytes
     }
 
     /// Returns a weave of all runs, of which a prefix comes from a snapshot.
@@ -191,4 +195,34 @@ fn an_altered_view_never_repeats_a_character_and_is_rejected_unless_it_is_right(
         history.check_view_read(&mut weave, &tips);
     }
     assert!(wrong_read_count > SEED_COUNT / 10, "{wrong_read_count}");
+}
+
+#[test]
+fn views_of_open_layers_match_the_model() {
+    let mut layer_view_count = 0;
+    for seed in 0..SEED_COUNT {
+        println!("seed {seed}");
+        let mut history = History::generate_forks(seed);
+        if !history.revivals.is_empty() || !history.model.invalid_deltas.is_empty() {
+            continue;
+        }
+        let mut encoder = ViewEncoder::new(history.base_text.chars().count() as u32);
+        for (index, run) in history.runs.iter().enumerate() {
+            encoder.queue_run(&history.graph, run).unwrap();
+            if index as u64 == seed % 20 {
+                encoder.get_weave().merge_runs(&history.graph).unwrap();
+            }
+        }
+        let tips = history.graph.get_frontier().to_vec();
+        let clock = history.graph.get_clock(&tips).unwrap();
+        let bytes = encoder.encode_view(&history.graph, clock).unwrap().unwrap();
+        layer_view_count += u64::from(encoder.get_weave().layer.is_some());
+        let (view, is_rejected) = history.create_view(bytes, &tips);
+        let mut weave = history.create_unmerged_weave();
+        weave.attach_view(Some(&view));
+        history.check_view_read(&mut weave, &tips);
+        weave.compare_view(&history.graph, &view).unwrap();
+        assert!(!is_rejected.load(Ordering::Relaxed));
+    }
+    assert!(layer_view_count > SEED_COUNT / 20, "{layer_view_count}");
 }

@@ -112,10 +112,21 @@ impl ViewEncoder {
         numbers
     }
 
+    /// Returns whether the text of `clock` is exactly the characters that no merged delta has deleted.
+    fn has_only_undeleted_text(&self, graph: &Graph, clock: Clock) -> bool {
+        let stretches = &self.weave.tree.stretches;
+        let is_included =
+            |actor| stretches.get_end_sequence(actor) <= graph.get_included_count(clock, actor);
+        !stretches.has_derived_stretches() && stretches.list_actors().all(is_included)
+    }
+
     /// Returns `None` if `clock` has a splice that is out of range. Its text has no pieces, so a reader
     /// could not compute the later addresses from a snapshot.
     pub fn encode_view(&mut self, graph: &Graph, clock: Clock) -> Result<Option<Vec<u8>>> {
-        self.weave.select_version(graph, clock)?;
+        self.weave.resolve_queue(graph)?;
+        if self.weave.layer.is_none() || !self.has_only_undeleted_text(graph, clock) {
+            self.weave.select_version(graph, clock)?;
+        }
         if (self.weave.invalid_deltas.iter()).any(|&(id, _)| graph.includes(clock, id)) {
             return Ok(None);
         }
@@ -132,24 +143,30 @@ impl ViewEncoder {
             }
         };
         let mut pending = (0, 0, 0);
-        self.weave.tree.visit_slices(0..u32::MAX, |_, slices| {
-            for slice in slices {
-                // A piece has one inserting actor, so it lies within one range.
-                let start = slice.content_start;
-                let mut index = self.range_indexes[(start / INDEX_INTERVAL) as usize] as usize;
-                while self.ranges[index].end <= start {
-                    index += 1;
-                }
-                let range = self.ranges[index];
-                let address = start.wrapping_add(range.address_shift);
-                if (range.source, address) == (pending.0, pending.1 + pending.2) {
-                    pending.2 += slice.get_length();
-                } else {
-                    let span = (range.source, address, slice.get_length());
-                    write_span(std::mem::replace(&mut pending, span));
-                }
+        let mut add_characters = |start: u32, length: u32| {
+            // A piece has one inserting actor, so it lies within one range.
+            let mut index = self.range_indexes[(start / INDEX_INTERVAL) as usize] as usize;
+            while self.ranges[index].end <= start {
+                index += 1;
             }
-        })?;
+            let range = self.ranges[index];
+            let address = start.wrapping_add(range.address_shift);
+            if (range.source, address) == (pending.0, pending.1 + pending.2) {
+                pending.2 += length;
+            } else {
+                write_span(std::mem::replace(
+                    &mut pending,
+                    (range.source, address, length),
+                ));
+            }
+        };
+        match &self.weave.layer {
+            Some(layer) => layer.visit_undeleted(&self.weave.tree, add_characters)?,
+            None => self.weave.tree.visit_slices(0..u32::MAX, |_, slices| {
+                (slices.iter())
+                    .for_each(|slice| add_characters(slice.content_start, slice.get_length()))
+            })?,
+        }
         write_span(pending);
         let mut output = Vec::new();
         write_varint(&mut output, span_count);
