@@ -90,8 +90,9 @@ impl<'a> CauseTable<'a> {
     /// Prepares for the spans of `character_count` characters of the file `state`.
     pub fn new(index: &'a Index, state: &FileState, character_count: usize) -> Self {
         let counts = MIN_RECORD_COUNT..=character_count / MIN_CHARACTERS_PER_RECORD;
-        let file = index.files.find_record(state.entry.file);
+        let file = (!counts.is_empty()).then(|| index.files.find_record(state.entry.file));
         let runs = file
+            .flatten()
             .map(|file| &file.splice_runs)
             .filter(|runs| counts.contains(&runs.len()));
         let (actors, records) =

@@ -69,8 +69,9 @@ impl<S: Source> Document<S> {
     ) -> Result<Vec<T>> {
         let mut results: Vec<_> = states.iter().map(|_| None).collect();
         let (options, files) = (self.options, &self.index.files);
-        let edited = (states.iter()).filter(|state| files.find_record(state.entry.file).is_some());
-        let exceeds_cache = edited.count() * MIN_LOADED_BYTES > options.get_weave_budget();
+        let mut edited =
+            (states.iter()).filter(|state| files.find_record(state.entry.file).is_some());
+        let exceeds_cache = (edited.nth(options.get_weave_budget() / MIN_LOADED_BYTES)).is_some();
         if exceeds_cache {
             // Preparing would load the weaves again that this read drops.
             self.next_unprepared_run = self.index.runs.get_next_number();

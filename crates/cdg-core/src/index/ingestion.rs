@@ -162,8 +162,8 @@ impl Index {
         let (id, delta_count) = (header.id, header.get_delta_count());
         self.add_to_graph(header, (id, delta_count), &header.parents);
         // A cause that is not a message stands for its own cause, so every delta traces to a message.
-        let message = if header.cause == id {
-            id
+        let message = if header.cause == id || self.runs.is_last_message(header.cause) {
+            header.cause
         } else {
             self.get_cause(header.cause)
         };

@@ -173,6 +173,12 @@ impl RunTable {
         Some(self.actors.get(&actor)?.records.last()?.1)
     }
 
+    /// Returns whether `id` is its actor's latest message, as the cause of most new runs is.
+    #[inline]
+    pub(super) fn is_last_message(&self, id: DeltaId) -> bool {
+        (self.actors.get(&id.actor)).is_some_and(|runs| runs.messages.ends_with(id.sequence))
+    }
+
     /// Returns the entry of the ingested delta `id`.
     #[inline]
     pub fn get_entry(&self, id: DeltaId) -> RunEntry<'_> {

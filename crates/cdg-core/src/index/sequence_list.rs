@@ -27,6 +27,12 @@ impl SequenceList {
         })
     }
 
+    /// Returns false if the list is still encoded.
+    #[inline]
+    pub fn ends_with(&self, sequence: u32) -> bool {
+        (self.items.get()).is_some_and(|items| items.last() == Some(&sequence))
+    }
+
     pub fn extend_from_slice(&mut self, sequences: &[u32]) {
         self.as_slice();
         self.encoded = Box::default();

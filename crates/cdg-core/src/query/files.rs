@@ -57,7 +57,12 @@ impl FileReader<'_> {
 
     /// Does what [`Self::read_text`] and [`Self::visit_spans`] do for the whole file, in one pass.
     pub fn read_with_spans(&mut self, mut visit: impl FnMut(OriginSpan)) -> Result<String> {
-        let causes = CauseTable::new(self.index, self.state, self.get_length()? as usize);
+        // One span needs one lookup, and no table.
+        let character_count = match self.weave.find_single_insertion() {
+            Some(_) => 0,
+            None => self.get_length()? as usize,
+        };
+        let causes = CauseTable::new(self.index, self.state, character_count);
         Ok(self.create_view_reader()?.read_with_spans(
             #[inline(always)]
             |span| causes.visit_origins(span, &mut visit),
