@@ -17,6 +17,8 @@ type RequestListener = Box<dyn FnOnce(HeadViewKey) + Send>;
 struct State {
     has_reader: bool,
     is_expected: bool,
+    /// Whether the last catch-up began with a backlog, as those of the replicas of a storm do.
+    has_backlog: bool,
     view: Option<Arc<HeadView>>,
     /// What a replica has started to read in the present catch-up.
     requested_key: Option<HeadViewKey>,
@@ -51,6 +53,14 @@ impl HeadViewSlot {
     pub fn needs_view(&self) -> bool {
         let state = self.state.lock();
         state.has_reader && !state.is_disabled
+    }
+
+    pub fn record_catch_up(&self, has_backlog: bool) {
+        self.state.lock().has_backlog = has_backlog;
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.state.lock().has_backlog
     }
 
     pub fn is_view_expected(&self) -> bool {

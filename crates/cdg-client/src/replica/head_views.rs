@@ -14,6 +14,8 @@ const MAX_UNCONFIRMED_TIME: Duration = Duration::from_secs(10);
 
 /// For this long, the merges yield to the download of transcripts and to the machine's other processes.
 const MAX_YIELD_TIME: Duration = Duration::from_secs(6);
+/// The replicas of a storm store their last transcripts within about this time of each other.
+const STORM_DELAY: Duration = Duration::from_secs(2);
 /// A step that had less than half of a core is followed by a pause this many times as long as that excess.
 const BACKOFF_FACTOR: u32 = 8;
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -22,17 +24,23 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 struct ConfirmationSchedule {
     yield_end_time: Instant,
     next_step_time: Instant,
+    /// The time from the end of the download to the first step.
+    delay: Duration,
 }
 
 impl ConfirmationSchedule {
-    fn new(now: Instant) -> Self {
+    fn new(now: Instant, delay: Duration) -> Self {
         Self {
             yield_end_time: now + MAX_YIELD_TIME,
-            next_step_time: now,
+            next_step_time: now + delay,
+            delay,
         }
     }
 
-    fn is_step_due(&self, now: Instant, has_pending_transcripts: bool) -> bool {
+    fn poll_step(&mut self, now: Instant, has_pending_transcripts: bool) -> bool {
+        if has_pending_transcripts {
+            self.next_step_time = self.next_step_time.max(now + self.delay);
+        }
         now >= self.yield_end_time || now >= self.next_step_time && !has_pending_transcripts
     }
 
@@ -75,9 +83,13 @@ impl Replica {
     /// As [`Self::confirm_head_view`], for one file. Returns false if there is none, or if it is too early.
     pub(crate) fn confirm_next_file_view(&mut self) -> Result<bool, Error> {
         let pending_bytes = self.get_store().get_counts()?.pending_transcript_bytes;
+        let delay = match self.get_store().get_head_view_slot().has_backlog() {
+            true => STORM_DELAY,
+            false => Duration::ZERO,
+        };
         let (now, schedule) = (Instant::now(), &mut self.head_view_monitor.schedule);
-        let schedule = schedule.get_or_insert_with(|| ConfirmationSchedule::new(now));
-        if !schedule.is_step_due(now, pending_bytes > 0) {
+        let schedule = schedule.get_or_insert_with(|| ConfirmationSchedule::new(now, delay));
+        if !schedule.poll_step(now, pending_bytes > 0) {
             return Ok(false);
         }
         let start_cpu_time = get_process_cpu_time();
@@ -146,15 +158,29 @@ mod tests {
     fn merges_yield_to_transcripts_and_other_processes_for_a_bounded_time() {
         let start_time = Instant::now();
         let get_time = |elapsed_ms| start_time + Duration::from_millis(elapsed_ms);
-        let mut schedule = ConfirmationSchedule::new(start_time);
-        assert!(schedule.is_step_due(start_time, false));
-        assert!(!schedule.is_step_due(get_time(5900), true));
+        let mut schedule = ConfirmationSchedule::new(start_time, Duration::ZERO);
+        assert!(schedule.poll_step(start_time, false));
+        let mut waiting = ConfirmationSchedule::new(start_time, Duration::ZERO);
+        assert!(!waiting.poll_step(get_time(5900), true));
         schedule.record_step(start_time, get_time(20), Duration::from_millis(10));
-        assert!(schedule.is_step_due(get_time(20), false));
+        assert!(schedule.poll_step(get_time(20), false));
         schedule.record_step(get_time(20), get_time(120), Duration::from_millis(10));
-        assert!(!schedule.is_step_due(get_time(750), false));
-        assert!(schedule.is_step_due(get_time(760), false));
+        assert!(!schedule.poll_step(get_time(750), false));
+        assert!(schedule.poll_step(get_time(760), false));
         schedule.record_step(get_time(5000), get_time(5900), Duration::ZERO);
-        assert!(schedule.is_step_due(get_time(6000), true));
+        assert!(schedule.poll_step(get_time(6000), true));
+    }
+
+    #[test]
+    fn merges_of_a_storm_start_a_delay_after_the_last_transcript() {
+        let start_time = Instant::now();
+        let get_time = |elapsed_ms| start_time + Duration::from_millis(elapsed_ms);
+        let mut schedule = ConfirmationSchedule::new(start_time, STORM_DELAY);
+        assert!(!schedule.poll_step(get_time(0), false));
+        assert!(!schedule.poll_step(get_time(1000), true));
+        assert!(!schedule.poll_step(get_time(2900), false));
+        assert!(schedule.poll_step(get_time(3000), false));
+        assert!(!schedule.poll_step(get_time(5900), true));
+        assert!(schedule.poll_step(get_time(6000), false));
     }
 }

@@ -95,6 +95,7 @@ impl Fetcher {
     }
 
     pub fn run(mut self) {
+        (self.slot).record_catch_up(self.catch_up.unacknowledged_count > 0);
         for _ in 0..=MAX_RETRY_COUNT {
             let Err(error) = self.follow_mergers() else {
                 break;
