@@ -41,6 +41,14 @@ impl<K: Hash + Eq + Copy, V> LruMap<K, V> {
         self.byte_count
     }
 
+    pub fn get_entry_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn contains(&self, key: K) -> bool {
+        self.entries.contains(&key)
+    }
+
     pub fn remove(&mut self, key: K) -> Option<V> {
         let entry = self.entries.pop(&key)?;
         self.byte_count -= entry.byte_count;

@@ -2,6 +2,7 @@
 
 mod causes;
 mod chunks;
+mod earlier_files;
 mod external_id_lookup;
 mod external_ids;
 mod history_limit;

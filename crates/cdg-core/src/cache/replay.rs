@@ -286,9 +286,15 @@ impl<S: Source> Document<S> {
             return Ok(false);
         }
         if cost < MIN_STEP_COST.min(self.options.snapshot_interval.max(1)) {
-            return Ok(
-                self.prepare_tree() || !self.is_head_view_expected() && self.resolve_next_file()
-            );
+            // Without a view, the merge needs the memory that earlier files would take.
+            return Ok(self.prepare_tree()
+                || match self.is_head_view_expected() {
+                    true => {
+                        std::env::var_os("CDG_EXPERIMENT_PREPARE").is_some_and(|value| value == "2")
+                            && self.prepare_earlier_files()?
+                    }
+                    false => self.resolve_next_file(),
+                });
         }
         self.next_unprepared_run = end;
         // The base text may not have arrived yet. The read that needs the file reports any error.
@@ -327,7 +333,7 @@ impl<S: Source> Document<S> {
     }
 
     /// Adds to `weaves` the runs before `end` that they lack. After an error they must be dropped.
-    fn queue_prepared_runs(
+    pub(super) fn queue_prepared_runs(
         &mut self,
         weaves: &mut [Box<CachedWeave>],
         end: RunNumber,

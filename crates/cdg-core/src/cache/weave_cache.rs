@@ -21,6 +21,8 @@ pub(crate) struct WeaveCache {
     pub(super) others: LruMap<FileId, Box<CachedWeave>>,
     /// Whether runs were prepared since the tree last moved to the head.
     pub(super) is_tree_stale: bool,
+    /// The index of the first file record that the preparation of earlier files has not examined.
+    pub(super) next_earlier_file: usize,
 }
 
 impl WeaveCache {
@@ -33,6 +35,10 @@ impl WeaveCache {
             .values()
             .chain(self.others.values())
             .map(|cached| &**cached)
+    }
+
+    pub fn contains(&self, file: FileId) -> bool {
+        self.others.contains(file) || self.pending.contains(file)
     }
 
     pub fn remove(&mut self, file: FileId) -> Option<Box<CachedWeave>> {
