@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cdg_graph::{ActorId, Clock, Graph};
 use rustc_hash::FxHashMap;
 
-use super::decoder::AddressTable;
+use super::address_table::AddressTable;
 use super::edited_spans::EditedSpans;
 use super::spans::Spans;
 

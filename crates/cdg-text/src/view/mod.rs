@@ -15,6 +15,7 @@
 //! Spans are maximal, and each has one varint in each column. Its jump is the signed distance from
 //! the end of its source's previous span.
 
+mod address_table;
 mod decoder;
 mod edited_spans;
 mod encoder;
@@ -29,7 +30,7 @@ use std::sync::atomic::Ordering;
 use cdg_delta::binary::Reader;
 use cdg_graph::{Clock, Graph};
 
-pub(crate) use self::decoder::AddressTable;
+pub(crate) use self::address_table::AddressTable;
 use self::edited_spans::EditedSpans;
 pub use self::encoder::ViewEncoder;
 pub(crate) use self::file_view::AttachedView;
