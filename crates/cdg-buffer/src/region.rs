@@ -256,10 +256,8 @@ mod tests {
         let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
         let (mut flags, pointer) = (vec![0; byte_count / page_bytes], region.get_pointer(0));
         // SAFETY: `flags` has one byte for each page of the range.
-        assert_eq!(
-            unsafe { libc::mincore(pointer.cast(), byte_count, flags.as_mut_ptr()) },
-            0
-        );
+        let code = unsafe { libc::mincore(pointer.cast(), byte_count, flags.as_mut_ptr()) };
+        assert_eq!(code, 0);
         flags.iter().filter(|&flag| flag & 1 == 1).count() * page_bytes
     }
 
