@@ -1,4 +1,4 @@
-//! Byte buffers whose heap memory is bounded.
+//! Byte buffers whose heap memory is bounded, and the programs' global allocator.
 //!
 //! Content over [`MAX_HEAP_BYTES`] goes to an unnamed temporary file, and its [`Bytes`] is a read-only
 //! mapping of that file, whose pages the kernel can evict. The source is never mapped itself, because

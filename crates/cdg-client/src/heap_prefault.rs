@@ -16,7 +16,7 @@ const MIN_BACKLOG_DELTA_COUNT: u64 = 10_000_000;
 const COUNT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_COUNT_REQUESTS: usize = 10;
 
-/// Returns at once. The work runs on a thread of low priority, and only if `count_backlog_deltas`, which
+/// Returns at once. The work runs on a thread of idle priority, and only if `count_backlog_deltas`, which
 /// returns the total of the announced backlogs or `None` after a failure, reports a large storm.
 pub(crate) fn start_heap_prefault(
     count_backlog_deltas: impl FnMut() -> Option<u64> + Send + 'static,
