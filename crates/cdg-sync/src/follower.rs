@@ -71,6 +71,13 @@ impl FollowerConnection {
         }
     }
 
+    /// Makes the follower serve the fetches itself. It would relay one with a cache to the host.
+    pub fn mark_as_cache_source(&mut self) {
+        if !std::mem::replace(&mut self.is_cache_source_follower, true) {
+            (self.socket).send_frame(&ClientFrame::Relayed { is_final: true });
+        }
+    }
+
     pub fn close(self, transport: &mut Transport) {
         self.socket.close(transport);
         let close_cache = self

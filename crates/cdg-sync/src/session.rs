@@ -562,15 +562,20 @@ impl Session {
             address.clone_from(&self.socket.address);
         }
         let cache = self.select_cache(transport).cloned();
+        let is_cache_source_follower = is_follower && cache.is_some();
         if self.follower.as_ref().is_some_and(|follower| {
-            follower.socket.address != address || follower.cache.is_some() != cache.is_some()
+            follower.socket.address != address
+                || follower.cache.is_some() != cache.is_some()
+                || follower.is_cache_source_follower != is_cache_source_follower
         }) {
             self.close_follower(transport);
         }
         let follower = self.follower.get_or_insert_with(|| {
             FollowerConnection::connect(transport, address, &self.socket, cache)
         });
-        follower.is_cache_source_follower = is_follower && follower.cache.is_some();
+        if is_cache_source_follower {
+            follower.mark_as_cache_source();
+        }
         follower.start_fetch(FetchRequest {
             thread: self.thread.clone(),
             delegation,
