@@ -68,16 +68,20 @@ impl WatchClient {
     }
 
     fn compute_disk_digest(&self) -> Result<u64> {
-        let (root, mut files) = (self.layout.get_root(), Vec::new());
+        let (root, mut digest) = (self.layout.get_root(), 0u64);
         for path in list_files(root)? {
             if !path.starts_with(self.layout.get_repository_directory()) {
                 let name = path.strip_prefix(root)?.to_string_lossy().into_owned();
-                files.push((name, std::fs::read_to_string(path)?));
+                let text = std::fs::read_to_string(path)?;
+                digest = digest.wrapping_add(compute_text_digest([(&name[..], &text[..])]));
             }
         }
-        Ok(compute_text_digest(
-            files.iter().map(|(path, text)| (&path[..], &text[..])),
-        ))
+        Ok(digest)
+    }
+
+    fn wait_for_update(&mut self) -> Result<()> {
+        while self.watcher.read_value::<Value>(STEP_TIMEOUT)?["event"] != "updated" {}
+        Ok(())
     }
 }
 
@@ -108,7 +112,7 @@ impl StormClient for WatchClient {
             if digest.is_ok_and(|digest| digest.to_string() == expected.text_digest) {
                 return Ok(Frontier::default());
             }
-            (self.watcher.read_value::<Value>(STEP_TIMEOUT))
+            self.wait_for_update()
                 .context("a directory has wrong text")?;
         }
     }
