@@ -128,21 +128,25 @@ impl DirectoryHandle {
 
     /// Opens the directory at the relative `path`, which may be empty.
     pub fn open_descendant(&self, path: &str, should_create: bool) -> io::Result<Option<Self>> {
-        let mut directory = Self(self.0.try_clone()?);
+        let mut descendant = None;
         for name in path.split('/').filter(|name| !name.is_empty()) {
+            let directory = descendant.as_ref().unwrap_or(self);
             let mut child = directory.open_child(name)?;
             if child.is_none() && should_create {
-                match rustix::fs::mkdirat(&directory, name, Mode::from_raw_mode(0o777)) {
+                match rustix::fs::mkdirat(directory, name, Mode::from_raw_mode(0o777)) {
                     Ok(()) | Err(Errno::EXIST) => child = directory.open_child(name)?,
                     Err(error) => return Err(error.into()),
                 }
             }
-            match child {
-                Some(child) => directory = child,
-                None => return Ok(None),
+            if child.is_none() {
+                return Ok(None);
             }
+            descendant = child;
         }
-        Ok(Some(directory))
+        match descendant {
+            None => Ok(Some(Self(self.0.try_clone()?))),
+            descendant => Ok(descendant),
+        }
     }
 
     pub fn get_metadata(&self) -> io::Result<Metadata> {

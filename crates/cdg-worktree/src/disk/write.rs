@@ -86,6 +86,8 @@ pub struct FileWrite<'a> {
     pub entry: IndexEntry,
     /// The stored form, until the caller converts it to the form on disk.
     pub content: FileContent,
+    /// The form that `entry` has hashed.
+    stored_content: FileContent,
     /// The permissions that a moved file had at its previous path.
     pub permissions: Option<FilePermissions>,
 }
@@ -96,6 +98,7 @@ impl<'a> FileWrite<'a> {
             path,
             expected,
             entry: create_entry(&content, expected),
+            stored_content: content.clone(),
             content,
             permissions: None,
         }
@@ -111,6 +114,10 @@ impl<'a> FileWrite<'a> {
     }
 
     fn get_written_entry(&self) -> IndexEntry {
+        let [stored, written] = [&self.stored_content, &self.content];
+        if stored.mode == written.mode && std::ptr::eq(&stored.bytes[..], &written.bytes[..]) {
+            return self.entry;
+        }
         IndexEntry {
             disk_digest: compute_content_digest(&self.content),
             ..self.entry
@@ -139,15 +146,17 @@ impl<'a> StagedFile<'a> {
             ..
         } = *write;
         let (directory, name) = open_parent(root, path, true)?;
-        if expected.is_none() {
-            remove_empty_directory(&directory, name)?;
-        }
-        let current = read_expected(&directory, name, expected.as_ref())?;
+        let current = match read_expected(&directory, name, expected.as_ref()) {
+            Err(WriteError::Occupied) if remove_empty_directory(&directory, name)? => {
+                read_expected(&directory, name, None)?
+            }
+            result => result?,
+        };
         let entry = write.get_written_entry();
         let swap = FileSwap {
             id: rand::random(),
             path: path.to_owned(),
-            old_digest: current.as_ref().map(|(old, _)| compute_content_digest(old)),
+            old_digest: expected.map(|expected| expected.disk_digest),
             new_digest: Some(entry.disk_digest),
         };
         let temporary_name = swap.format_temporary_name();
@@ -202,7 +211,10 @@ impl<'a> StagedFile<'a> {
     /// Applies the change. With either result, the temporary name may hold an unrecorded save.
     pub fn install(&self, leases: &HeldLeases) -> Result<(), WriteError> {
         let (directory, name) = open_parent(self.root, &self.swap.path, false)?;
-        read_expected(&directory, name, self.expected.as_ref())?;
+        // The rename of a creation fails by itself if the name is in use.
+        if self.expected.is_some() {
+            read_expected(&directory, name, self.expected.as_ref())?;
+        }
         leases.check().map_err(|_| WriteError::InUse)?;
         self.apply_swap(&directory, name)?;
         // A removal has no staged file whose absence would fail its rename.

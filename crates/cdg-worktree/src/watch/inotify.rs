@@ -8,6 +8,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use notify::event::{Flag, ModifyKind, RenameMode};
 use notify::{Event, EventKind, RecursiveMode};
@@ -21,6 +22,12 @@ const EXIT_CHECK_INTERVAL: Timespec = Timespec {
     tv_sec: 1,
     tv_nsec: 0,
 };
+
+/// After this many events within [`BURST_WINDOW`], the reader waits between reads, so that a checkout
+/// or a build does not wake it for each event. The kernel queues 16,384 by default.
+const MIN_BURST_EVENT_COUNT: usize = 64;
+const BURST_WINDOW: Duration = Duration::from_millis(50);
+const BURST_READ_INTERVAL: Duration = Duration::from_millis(2);
 
 struct Instance {
     descriptor: OwnedFd,
@@ -43,11 +50,18 @@ pub fn start_watcher(
     let weak_instance = Arc::downgrade(&instance);
     std::thread::Builder::new().spawn(move || {
         let mut buffer = vec![MaybeUninit::uninit(); 64 << 10];
+        let (mut window_start, mut event_count) = (Instant::now(), 0);
         while let Some(instance) = weak_instance.upgrade() {
+            if window_start.elapsed() >= BURST_WINDOW {
+                (window_start, event_count) = (Instant::now(), 0);
+            } else if event_count >= MIN_BURST_EVENT_COUNT {
+                std::thread::sleep(BURST_READ_INTERVAL);
+            }
             let descriptors = &mut [PollFd::new(&instance.descriptor, PollFlags::IN)];
             rustix::event::poll(descriptors, Some(&EXIT_CHECK_INTERVAL)).ok();
             let mut reader = inotify::Reader::new(&instance.descriptor, &mut buffer);
             while let Ok(event) = reader.next() {
+                event_count += 1;
                 handle_event(Ok(instance.convert_event(&event)));
             }
         }

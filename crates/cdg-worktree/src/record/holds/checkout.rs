@@ -227,7 +227,17 @@ impl Recorder<'_> {
         if base.is_empty() || base == target {
             return Ok(());
         }
-        for marker in document.list_history(target, HistoryFilter::ForksAndMerges)? {
+        // The index has the branches, whereas each marker needs its chunk.
+        if !document
+            .list_branches()
+            .iter()
+            .any(|name| is_held_branch(name))
+        {
+            return Ok(());
+        }
+        let mut markers = document.list_history(target, HistoryFilter::ForksAndMerges)?;
+        document.sort_for_reading(&mut markers);
+        for marker in markers {
             if document.contains_version(base, &[marker])? {
                 continue;
             }
