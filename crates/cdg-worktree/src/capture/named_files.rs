@@ -11,7 +11,7 @@ use super::file_rules::FileRules;
 use super::index_editor::IndexEditor;
 use crate::admission::state::ADMISSION_KEY;
 use crate::admission::{Admission, Naming, PathFacts, Provenance, decide_admission};
-use crate::disk::ignore_rules::is_ignored_by_default;
+use crate::disk::ignore_rules::{is_ignored_by_default, update_ignore_texts};
 use crate::disk::index::{DirectoryRecord, IndexEntry};
 use crate::disk::scan::Scope;
 use crate::disk::{is_recordable_path, is_within_path, join_path, split_path};
@@ -207,6 +207,33 @@ impl Capture {
             }
         }
         self.database.run_transaction(|| index.save())
+    }
+
+    /// Returns whether a recorded file is exempt from the ignore rules or matches one. Only then can
+    /// [`Self::apply_tracked_paths`] change which edits are recorded.
+    pub fn has_forced_or_ignored_entry(&self) -> Result<bool> {
+        let (root, mut index) = (self.open_root()?, IndexEditor::new(&self.database));
+        let base_rules = self.create_ignore_rules(&self.get_settings()?)?;
+        let mut directories = vec![(String::new(), base_rules)];
+        while let Some((path, parent_rules)) = directories.pop() {
+            let record = index.get_directory(&path)?;
+            // No scan may have read the rules that a checkout has just written.
+            let Ok(Some(handle)) = root.open_descendant(&path, false) else {
+                return Ok(true);
+            };
+            if update_ignore_texts(&handle, &mut record.ignore_texts).is_err() {
+                return Ok(true);
+            }
+            let rules = parent_rules.enter_directory(&path, &record.ignore_texts);
+            if (record.files.iter()).any(|(name, entry)| {
+                entry.is_forced || rules.is_ignored(&join_path(&path, name), false)
+            }) {
+                return Ok(true);
+            }
+            let names = record.subdirectories.iter();
+            directories.extend(names.map(|name| (join_path(&path, name), rules.clone())));
+        }
+        Ok(false)
     }
 
     /// Lets git's index exempt the recorded files that have moved to the ignored `paths`.

@@ -64,6 +64,9 @@ pub struct CheckoutReport {
     /// Whether recording the disk and checking out again would update more files.
     #[serde(skip)]
     pub(crate) has_unrecorded_changes: bool,
+    /// The version in which `updated_paths` have yet to be checked for conflicts.
+    #[serde(skip)]
+    pub(crate) unchecked_target: Option<Frontier>,
 }
 
 impl CheckoutReport {
@@ -124,8 +127,24 @@ struct CheckoutProgress<'a> {
 impl Recorder<'_> {
     /// `is_requested` says that the user asked for the changes, as by a merge.
     pub fn check_out_head(&mut self, is_requested: bool) -> Result<CheckoutReport> {
-        let report = self.write_head(is_requested)?;
+        let mut report = self.write_head(is_requested)?;
+        if let Some(target) = report.unchecked_target.take() {
+            report.conflicted_paths = self.list_conflicted_paths(&target, &report.updated_paths)?;
+        }
         self.exchange_tracked_paths()?;
+        self.update_hold_notice()?;
+        Ok(report)
+    }
+
+    /// As [`Self::check_out_head`], without the work that a large download makes slow and that no file
+    /// depends on. It lists no conflicts, and indexes no messages unless one can affect a file.
+    pub fn check_out_files(&mut self) -> Result<CheckoutReport> {
+        let report = self.write_head(false)?;
+        if self.capture.get_layout().open_repository().is_some()
+            || self.capture.has_forced_or_ignored_entry()?
+        {
+            self.exchange_tracked_paths()?;
+        }
         self.update_hold_notice()?;
         Ok(report)
     }
@@ -301,10 +320,7 @@ impl Recorder<'_> {
         })?;
         let is_first_checkout = self.state.base.is_empty();
         self.adopt_checkout_result()?;
-        if !is_first_checkout {
-            report.conflicted_paths =
-                self.list_conflicted_paths(&checkout.target, &report.updated_paths)?;
-        }
+        report.unchecked_target = (!is_first_checkout).then_some(checkout.target);
         self.collect_displaced_files(BatchFilter::Expired)?;
         self.remove_unneeded_digests()?;
         Ok(report)

@@ -64,6 +64,7 @@ pub use overlay_state::Overlays;
 pub use provenance::DeltaLists;
 pub use replacements::{REPLACEMENT_ACTOR_TAG, ReplacedContent};
 pub use saved_commits::is_saved_commit_branch;
+pub use tracked_paths::index_tracked_path_messages;
 pub use untracked_files::read_untracked_content;
 
 use crate::capture::Capture;

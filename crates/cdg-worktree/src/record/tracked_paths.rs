@@ -10,6 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cdg_client::Document;
 use cdg_delta::Role;
 
 use super::Recorder;
@@ -23,6 +24,12 @@ const IMPORTED_PATHS_KEY: &str = "imported_ignored_paths";
 
 fn format_external_id(number: usize) -> String {
     format!("tracked:{number}")
+}
+
+/// Updates the index of external IDs, in which the messages are looked up. It needs no lease.
+pub fn index_tracked_path_messages(document: &mut Document) -> Result<()> {
+    document.find_message_by_external_id(&format_external_id(0), None)?;
+    Ok(())
 }
 
 impl Recorder<'_> {

@@ -9,7 +9,7 @@ use cdg_client::sync::{ServerConfig, SyncDriver};
 use super::connection::sync_store;
 use super::notifier::Notifier;
 use super::removals::RemovalTracker;
-use super::{FailureFilter, RETRY_DELAY, Reporter, SETTLE_DELAY, WatchEvent};
+use super::{FailureFilter, RETRY_DELAY, Reporter, SETTLE_DELAY, TICK_INTERVAL, WatchEvent};
 use crate::capture::disk_state::DiskState;
 use crate::disk::scan::Scope;
 use crate::error::Result;
@@ -17,7 +17,7 @@ use crate::git::Repository;
 use crate::hold_status::{HoldStatus, ReplacementStatus};
 use crate::layout::Layout;
 use crate::locks::retry_after_revocation;
-use crate::record::{BlockedFile, BranchStatus, Timeouts};
+use crate::record::{BlockedFile, BranchStatus, Timeouts, index_tracked_path_messages};
 use crate::worktree::Worktree;
 
 /// A scan starts when notifications pause for this long, or are `MAX_DEBOUNCE_DELAY` old.
@@ -33,12 +33,22 @@ const FULL_SCAN_INTERVAL_FACTOR: u32 = 500;
 const MIN_LARGE_DOWNLOAD_DELTA_COUNT: u64 = 10_000;
 const DOWNLOAD_PAUSE: Duration = Duration::from_millis(600);
 const MAX_CHECKOUT_DELAY: Duration = Duration::from_secs(10);
+/// The commands that follow the checkout of a large download get this long before the watcher lists its
+/// conflicts and indexes its messages. See `journal/storm-watcher.md`.
+const FOLLOW_UP_DELAY: Duration = Duration::from_secs(2);
 
 /// The deltas that have arrived since the last checkout.
 struct PendingDownload {
     delta_count: u64,
     start_time: Instant,
     last_time: Instant,
+}
+
+/// What the checkouts since a large download have left for later.
+struct FollowUp {
+    due_time: Instant,
+    /// The updated files whose conflicts are not reported yet.
+    unchecked_paths: BTreeSet<String>,
 }
 
 pub struct DirectoryWatcher {
@@ -59,6 +69,9 @@ pub struct DirectoryWatcher {
     /// The driver's count at the last tick.
     downloaded_count: u64,
     pending_download: Option<PendingDownload>,
+    /// The store's delta count at the last checkout, whatever its result.
+    last_checkout_delta_count: u64,
+    follow_up: Option<FollowUp>,
     blocked_files: Vec<BlockedFile>,
     holds: Vec<HoldStatus>,
     quarantined_paths: Vec<String>,
@@ -68,6 +81,7 @@ pub struct DirectoryWatcher {
     retry_time: Instant,
     failure: FailureFilter,
     maintenance: Maintenance,
+    has_merges_to_prepare: bool,
     /// When the store last changed.
     active_time: Instant,
 }
@@ -92,6 +106,7 @@ impl DirectoryWatcher {
         let notifier = Notifier::start(&layout);
         report(WatchEvent::Started(&layout));
         Ok(Self {
+            last_checkout_delta_count: worktree.get_store().get_delta_count()?,
             worktree,
             repository: Repository::open(layout.get_root()),
             notifier: notifier
@@ -105,6 +120,7 @@ impl DirectoryWatcher {
             checked_out_delta_count: None,
             downloaded_count: 0,
             pending_download: None,
+            follow_up: None,
             blocked_files: Vec::new(),
             holds: Vec::new(),
             quarantined_paths: Vec::new(),
@@ -113,6 +129,7 @@ impl DirectoryWatcher {
             retry_time: Instant::now(),
             failure,
             maintenance: Maintenance::default(),
+            has_merges_to_prepare: false,
             active_time: Instant::now(),
         })
     }
@@ -126,8 +143,14 @@ impl DirectoryWatcher {
         self.worktree.capture.get_database().check_file().is_ok()
     }
 
-    /// Returns whether the store has changed.
+    /// Returns whether the next tick has work at once.
+    pub fn has_merges_to_prepare(&self) -> bool {
+        self.has_merges_to_prepare
+    }
+
+    /// Returns whether the store has changed, or conflicts remain to be reported.
     pub fn run_tick(&mut self, driver: Option<&SyncDriver>, report: Reporter<'_>) -> bool {
+        self.has_merges_to_prepare = false;
         if Instant::now() < self.retry_time || !self.get_layout().get_root().exists() {
             return false;
         }
@@ -138,6 +161,7 @@ impl DirectoryWatcher {
             if !self.is_checkout_deferred(driver) {
                 self.check_out_head(report)?;
             }
+            self.run_follow_up(report)?;
             self.announce_directory(driver)
         });
         if self.failure.check_result(result, report).is_none() {
@@ -148,12 +172,46 @@ impl DirectoryWatcher {
         if is_active {
             self.active_time = Instant::now();
         }
-        self.maintenance.run_due_work(
-            &mut self.worktree.replica,
-            driver,
-            self.active_time.elapsed(),
-        );
-        is_active
+        if self.follow_up.is_none() || self.pending_download.is_some() {
+            self.run_maintenance(driver);
+        }
+        is_active || self.follow_up.is_some()
+    }
+
+    /// Prepares the merges of a download for up to one tick, or does one step of other work.
+    fn run_maintenance(&mut self, driver: Option<&SyncDriver>) {
+        let (replica, start_time) = (&mut self.worktree.replica, Instant::now());
+        loop {
+            let delay =
+                (self.maintenance).run_due_work(replica, driver, self.active_time.elapsed());
+            self.has_merges_to_prepare = delay.is_zero() && self.pending_download.is_some();
+            if !self.has_merges_to_prepare || start_time.elapsed() >= TICK_INTERVAL {
+                break;
+            }
+        }
+    }
+
+    fn run_follow_up(&mut self, report: Reporter<'_>) -> Result<()> {
+        let is_due = |follow_up: &mut FollowUp| Instant::now() >= follow_up.due_time;
+        let Some(follow_up) = self.follow_up.take_if(is_due) else {
+            return Ok(());
+        };
+        self.checked_out_delta_count = None;
+        // The head may be ahead of the disk.
+        let version = self.worktree.load_state_and_deltas()?.base;
+        let version = self.worktree.add_own_holds(&version)?;
+        let document = self.worktree.get_document();
+        let paths = document
+            .list_conflicted_paths(&version, |path| follow_up.unchecked_paths.contains(path))?;
+        let paths = Vec::from_iter(paths.iter().map(ToString::to_string));
+        if !paths.is_empty() {
+            report(WatchEvent::Conflicted(self.get_layout(), &paths));
+        }
+        // The next checkout would otherwise do this while it holds the lease.
+        if self.get_layout().open_repository().is_none() {
+            index_tracked_path_messages(self.worktree.get_document())?;
+        }
+        Ok(())
     }
 
     fn scan_disk(&mut self, report: Reporter<'_>) -> Result<()> {
@@ -298,17 +356,33 @@ impl DirectoryWatcher {
     }
 
     fn check_out_head(&mut self, report: Reporter<'_>) -> Result<()> {
-        let delta_count = Some(self.worktree.get_store().get_delta_count()?);
+        let stored_count = self.worktree.get_store().get_delta_count()?;
+        let delta_count = Some(stored_count);
         // An unsettled scan may hold the files of an interrupted checkout, which come first.
         if delta_count == self.checked_out_delta_count || self.unsettled_since.is_some() {
             return Ok(());
         }
+        let is_large =
+            stored_count >= self.last_checkout_delta_count + MIN_LARGE_DOWNLOAD_DELTA_COUNT;
         let mut recorder = self.worktree.open_recorder()?;
-        let (result, branch) = (
-            recorder.check_out_head(false)?,
-            recorder.get_branch_status(),
-        );
+        let result = match is_large || self.follow_up.is_some() {
+            true => recorder.check_out_files()?,
+            false => recorder.check_out_head(false)?,
+        };
+        let branch = recorder.get_branch_status();
         drop(recorder);
+        self.last_checkout_delta_count = stored_count;
+        if is_large {
+            // Each command would otherwise index and merge the download again. A failure costs only that.
+            self.worktree.replica.save_loaded_snapshots().ok();
+            self.follow_up.get_or_insert(FollowUp {
+                due_time: Instant::now() + FOLLOW_UP_DELAY,
+                unchecked_paths: BTreeSet::new(),
+            });
+        }
+        if let (Some(follow_up), Some(_)) = (&mut self.follow_up, &result.unchecked_target) {
+            (follow_up.unchecked_paths).extend(result.updated_paths.iter().cloned());
+        }
         let layout = self.worktree.get_layout();
         if self
             .branch

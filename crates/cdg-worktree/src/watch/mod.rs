@@ -151,7 +151,9 @@ pub fn watch_repository(
         if watcher.run_tick(report) {
             active_time = Instant::now();
         }
-        std::thread::sleep(TICK_INTERVAL);
+        if !(watcher.directories.iter()).any(DirectoryWatcher::has_merges_to_prepare) {
+            std::thread::sleep(TICK_INTERVAL);
+        }
     }
     Ok(())
 }
