@@ -66,6 +66,10 @@ pub fn is_reserved_name(name: &str) -> bool {
     if name.is_ascii() && !name.starts_with('.') {
         return false;
     }
+    // A checkout causes several notifications for each of these.
+    if name.is_ascii() && name.starts_with(TEMPORARY_PREFIX) {
+        return true;
+    }
     let name = fold_name(name);
     name == ".git" || name == STATE_DIRECTORY_NAME || name.starts_with(TEMPORARY_PREFIX)
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use cdg_client::holds::{format_held_branch, parse_held_branch};
+use cdg_client::holds::{format_held_branch, parse_held_branch, parse_hold_directory};
 use cdg_client::{Document, Transaction};
 use cdg_delta::Role;
 use cdg_graph::DeltaId;
@@ -16,6 +16,12 @@ use crate::error::{Error, Result};
 use crate::record::Recorder;
 
 pub(super) const ANNOUNCEMENT_NUMBER: u32 = 0;
+
+pub(super) fn is_announcement_branch(name: &str) -> bool {
+    parse_hold_directory(name).is_some_and(|directory| {
+        name.starts_with(&format_held_branch(directory, ANNOUNCEMENT_NUMBER, ""))
+    })
+}
 
 /// Returns the last message of the branch `name`, and whether that is a withdrawal. It is `None`
 /// if that branch does not exist, or another program has written to it.

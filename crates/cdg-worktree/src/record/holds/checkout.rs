@@ -9,6 +9,7 @@ use cdg_delta::Operation;
 use cdg_graph::{DeltaId, Frontier};
 use rustc_hash::FxHashSet;
 
+use super::announcements::is_announcement_branch;
 use super::paths::ChangedPaths;
 use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
@@ -227,20 +228,15 @@ impl Recorder<'_> {
         if base.is_empty() || base == target {
             return Ok(());
         }
-        // The index has the branches, whereas each marker needs its chunk.
-        if !document
-            .list_branches()
-            .iter()
-            .any(|name| is_held_branch(name))
-        {
+        let mut markers = Vec::new();
+        for marker in document.list_history(target, HistoryFilter::ForksAndMerges)? {
+            markers.extend((!document.contains_version(base, &[marker])?).then_some(marker));
+        }
+        if markers.is_empty() || !has_closed_hold(document)? {
             return Ok(());
         }
-        let mut markers = document.list_history(target, HistoryFilter::ForksAndMerges)?;
         document.sort_for_reading(&mut markers);
         for marker in markers {
-            if document.contains_version(base, &[marker])? {
-                continue;
-            }
             for branch in list_accepted_branches(document, marker)? {
                 if is_closed(document, &branch)? {
                     let message = format!(
@@ -252,6 +248,16 @@ impl Recorder<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns whether a message ends any hold of the thread. It reads no chunk.
+fn has_closed_hold(document: &mut Document) -> Result<bool> {
+    for name in document.list_branches() {
+        if is_held_branch(&name) && !is_announcement_branch(&name) && is_closed(document, &name)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Lists the held branches that the fork or merge `marker` takes into another branch. Several are
