@@ -105,6 +105,8 @@ struct CheckoutResult {
     overlaid_paths: BTreeSet<String>,
 }
 
+type StagingResult<'path, 'root> = (&'path str, Result<StagedFile<'root>, WriteError>);
+
 /// The effects of a running checkout.
 struct CheckoutProgress<'a> {
     checkout: &'a PendingCheckout,
@@ -404,10 +406,10 @@ impl Recorder<'_> {
         Ok(files)
     }
 
-    fn write_files(
+    fn write_files<'path, 'root>(
         &mut self,
-        paths: &BTreeSet<String>,
-        progress: &mut CheckoutProgress<'_>,
+        paths: &'path BTreeSet<String>,
+        progress: &mut CheckoutProgress<'root>,
     ) -> Result<()> {
         let (root, target) = (progress.root, progress.version);
         let mut moved_permissions = BTreeMap::new();
@@ -454,14 +456,46 @@ impl Recorder<'_> {
         let (attribute_paths, other_paths): (Vec<_>, Vec<_>) = paths
             .iter()
             .partition(|path| split_path(path).1 == ATTRIBUTES_FILE_NAME);
-        for paths in [attribute_paths, other_paths] {
-            let mut remaining_paths = &paths[..];
-            while !remaining_paths.is_empty() {
-                let mut writes = self.read_batch(&mut remaining_paths, progress)?;
+        let mut stage_batch =
+            |this: &mut Self,
+             paths: &mut &[&'path String],
+             progress: &mut CheckoutProgress<'root>| {
+                let mut writes = this.read_batch(paths, progress)?;
                 for write in &mut writes {
-                    write.permissions = moved_permissions.get(write.path).copied();
+                    write.permissions = moved_permissions.remove(write.path);
                 }
-                self.write_batch(writes, &settings, progress)?;
+                this.stage_writes(writes, &settings, progress)
+            };
+        for paths in [attribute_paths, other_paths] {
+            let (mut new_paths, mut known_paths) = (Vec::new(), Vec::new());
+            for &path in &paths {
+                match progress.index.get_entry(path)? {
+                    None => new_paths.push(path),
+                    Some(_) => known_paths.push(path),
+                }
+            }
+            // New files have many writes and short merges, so the disk takes them while the others are merged.
+            let groups = match new_paths.len() > MAX_FSYNC_COUNT {
+                true => [new_paths, known_paths],
+                false => [Vec::new(), paths],
+            };
+            let [mut early_paths, mut later_paths] = groups.each_ref().map(Vec::as_slice);
+            while !early_paths.is_empty() {
+                let mut files = stage_batch(self, &mut early_paths, progress)?;
+                if early_paths.is_empty() && !later_paths.is_empty() {
+                    let (staged, synced) = std::thread::scope(|scope| {
+                        let sync = scope.spawn(|| root.sync_file_system());
+                        let staged = stage_batch(self, &mut later_paths, progress);
+                        (staged, sync.join().expect("the sync does not panic"))
+                    });
+                    synced.add_context("sync", self.capture.get_layout().get_root())?;
+                    files.append(&mut staged?);
+                }
+                self.install_batch(files, progress)?;
+            }
+            while !later_paths.is_empty() {
+                let files = stage_batch(self, &mut later_paths, progress)?;
+                self.install_batch(files, progress)?;
             }
         }
         Ok(())
@@ -517,12 +551,12 @@ impl Recorder<'_> {
         Ok(writes)
     }
 
-    fn write_batch(
+    fn stage_writes<'path, 'root>(
         &self,
-        mut writes: Vec<FileWrite<'_>>,
+        mut writes: Vec<FileWrite<'path>>,
         settings: &Settings,
-        progress: &mut CheckoutProgress<'_>,
-    ) -> Result<()> {
+        progress: &mut CheckoutProgress<'root>,
+    ) -> Result<Vec<StagingResult<'path, 'root>>> {
         let files = writes
             .iter_mut()
             .map(|write| (write.path, &mut write.content));
@@ -552,12 +586,12 @@ impl Recorder<'_> {
         let staged_files = needed_writes
             .par_iter()
             .map(|write| (write.path, StagedFile::create(root, write, should_sync)));
-        self.install_batch(staged_files.collect(), progress)
+        Ok(staged_files.collect())
     }
 
     fn install_batch(
         &self,
-        staging_results: Vec<(&str, Result<StagedFile<'_>, WriteError>)>,
+        staging_results: Vec<StagingResult<'_, '_>>,
         progress: &mut CheckoutProgress<'_>,
     ) -> Result<()> {
         let mut files = Vec::new();
