@@ -7,6 +7,7 @@ use cdg_client::Maintenance;
 use cdg_client::sync::{ServerConfig, SyncDriver};
 
 use super::connection::sync_store;
+use super::download::{DownloadTracker, MIN_LARGE_DOWNLOAD_DELTA_COUNT};
 use super::notifier::Notifier;
 use super::removals::RemovalTracker;
 use super::{FailureFilter, RETRY_DELAY, Reporter, SETTLE_DELAY, TICK_INTERVAL, WatchEvent};
@@ -28,21 +29,9 @@ const GIT_TIMEOUT: Duration = Duration::from_secs(30);
 const RESCAN_INTERVAL: Duration = Duration::from_secs(10);
 /// The time between full scans, as a multiple of their duration. Hooks wait while one runs.
 const FULL_SCAN_INTERVAL_FACTOR: u32 = 500;
-/// With this many new deltas, files are written only when the download pauses for longer than its
-/// batches take, or at the maximum delay. Each batch would otherwise rewrite the same files.
-const MIN_LARGE_DOWNLOAD_DELTA_COUNT: u64 = 10_000;
-const DOWNLOAD_PAUSE: Duration = Duration::from_millis(600);
-const MAX_CHECKOUT_DELAY: Duration = Duration::from_secs(10);
 /// The commands that follow the checkout of a large download get this long before the watcher lists its
 /// conflicts and indexes its messages. See `journal/storm-watcher.md`.
 const FOLLOW_UP_DELAY: Duration = Duration::from_secs(2);
-
-/// The deltas that have arrived since the last checkout.
-struct PendingDownload {
-    delta_count: u64,
-    start_time: Instant,
-    last_time: Instant,
-}
 
 /// What the checkouts since a large download have left for later.
 struct FollowUp {
@@ -66,9 +55,7 @@ pub struct DirectoryWatcher {
     removals: RemovalTracker,
     /// The store's delta count when the disk last matched the head.
     checked_out_delta_count: Option<u64>,
-    /// The driver's count at the last tick.
-    downloaded_count: u64,
-    pending_download: Option<PendingDownload>,
+    download: DownloadTracker,
     /// The store's delta count at the last checkout, whatever its result.
     last_checkout_delta_count: u64,
     follow_up: Option<FollowUp>,
@@ -118,8 +105,7 @@ impl DirectoryWatcher {
             unsettled_since: None,
             removals: RemovalTracker::default(),
             checked_out_delta_count: None,
-            downloaded_count: 0,
-            pending_download: None,
+            download: DownloadTracker::default(),
             follow_up: None,
             blocked_files: Vec::new(),
             holds: Vec::new(),
@@ -158,7 +144,8 @@ impl DirectoryWatcher {
         let result = retry_after_revocation(|| {
             self.scan_disk(report)?;
             self.drain_spool(driver, report)?;
-            if !self.is_checkout_deferred(driver) {
+            self.download.update_progress(driver);
+            if !self.download.is_pending() {
                 self.check_out_head(report)?;
             }
             self.run_follow_up(report)?;
@@ -172,23 +159,26 @@ impl DirectoryWatcher {
         if is_active {
             self.active_time = Instant::now();
         }
-        if self.follow_up.is_none() || self.pending_download.is_some() {
-            self.run_maintenance(driver);
+        // Snapshots before the files would delay those, and be outdated by the next batch.
+        if self.download.is_pending() {
+            // The checkout reports an error of the store.
+            self.has_merges_to_prepare = self.prepare_merges().unwrap_or(false);
+        } else if self.follow_up.is_none() {
+            let idle_time = self.active_time.elapsed();
+            (self.maintenance).run_due_work(&mut self.worktree.replica, driver, idle_time);
         }
         is_active || self.follow_up.is_some()
     }
 
-    /// Prepares the merges of a download for up to one tick, or does one step of other work.
-    fn run_maintenance(&mut self, driver: Option<&SyncDriver>) {
+    /// Prepares the merges of a download for up to one tick. Returns whether work remains.
+    fn prepare_merges(&mut self) -> Result<bool> {
         let (replica, start_time) = (&mut self.worktree.replica, Instant::now());
-        loop {
-            let delay =
-                (self.maintenance).run_due_work(replica, driver, self.active_time.elapsed());
-            self.has_merges_to_prepare = delay.is_zero() && self.pending_download.is_some();
-            if !self.has_merges_to_prepare || start_time.elapsed() >= TICK_INTERVAL {
-                break;
+        while replica.prepare_merges()? {
+            if start_time.elapsed() >= TICK_INTERVAL {
+                return Ok(true);
             }
         }
+        Ok(false)
     }
 
     fn run_follow_up(&mut self, report: Reporter<'_>) -> Result<()> {
@@ -330,29 +320,6 @@ impl DirectoryWatcher {
             self.announced_branch = Some(self.worktree.get_branch().to_owned());
         }
         Ok(())
-    }
-
-    fn is_checkout_deferred(&mut self, driver: Option<&SyncDriver>) -> bool {
-        let (now, count) = (
-            Instant::now(),
-            driver.map_or(0, |driver| driver.get_status().downloaded_count),
-        );
-        let new_count = count.saturating_sub(std::mem::replace(&mut self.downloaded_count, count));
-        if new_count > 0 {
-            let download = self.pending_download.get_or_insert(PendingDownload {
-                delta_count: 0,
-                start_time: now,
-                last_time: now,
-            });
-            (download.delta_count, download.last_time) = (download.delta_count + new_count, now);
-        }
-        self.pending_download.take_if(|download| {
-            download.delta_count < MIN_LARGE_DOWNLOAD_DELTA_COUNT
-                || now
-                    >= (download.last_time + DOWNLOAD_PAUSE)
-                        .min(download.start_time + MAX_CHECKOUT_DELAY)
-        });
-        self.pending_download.is_some()
     }
 
     fn check_out_head(&mut self, report: Reporter<'_>) -> Result<()> {

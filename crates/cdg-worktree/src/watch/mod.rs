@@ -4,6 +4,7 @@
 pub mod change_log;
 mod connection;
 mod directory;
+mod download;
 #[cfg(target_os = "linux")]
 mod inotify;
 mod notifier;

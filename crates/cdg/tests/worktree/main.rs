@@ -29,6 +29,7 @@ mod guessed_bases;
 mod hook_settings;
 mod hooks;
 mod interrupted_checkouts;
+mod large_downloads;
 mod large_files;
 mod line_blame;
 mod markers;
