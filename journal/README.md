@@ -67,6 +67,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [What a storm's merge costs one replica](storm-merge-cost.md)
 - [What conflicts and layers cost after a `mixed` storm](storm-conflicts-and-layers.md)
 - [Storm pacing: other threads' latency](storm-pacing.md)
+- [The storm through `cdg watch`](storm-watcher.md)
 - [Where the storm's time goes](storm-time.md)
 - [What the storm's uploads wait for](storm-upload-bound.md)
 - [The upload phase of the `mixed` storm](storm-uploads.md)
