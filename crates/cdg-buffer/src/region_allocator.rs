@@ -16,10 +16,6 @@ pub(crate) fn create_region(purge_delay: Duration) {
     extern "C" fn purge_region(_: bool, _: c_ulonglong, _: *mut c_void) {
         REGION.get().inspect(|region| region.try_purge());
     }
-    // Temporary: measures the region alone.
-    if std::env::var_os("CDG_EXPERIMENT_REGION").is_some_and(|value| value == "0") {
-        return;
-    }
     let is_unlimited = |resource| {
         let mut limit = libc::rlimit {
             rlim_cur: 0,

@@ -21,10 +21,6 @@ const MAX_COUNT_REQUESTS: usize = 10;
 pub(crate) fn start_heap_prefault(
     count_backlog_deltas: impl FnMut() -> Option<u64> + Send + 'static,
 ) {
-    // Temporary: measures the prefault alone.
-    if std::env::var_os("CDG_EXPERIMENT_PREFAULT").is_some_and(|value| value == "0") {
-        return;
-    }
     let Some(prefault_region) = cdg_buffer::get_prefault_function() else {
         return;
     };

@@ -43,11 +43,8 @@ pub fn run_cache_command(arguments: Arguments) -> Result<()> {
     delay_memory_release();
     enable_region();
     let mut stop_signal = StopSignal::install()?;
-    // Temporary: measures the prefault alone.
-    if std::env::var_os("CDG_EXPERIMENT_CACHE_PREFAULT").is_none_or(|value| value != "0") {
-        start_growth_prefault(PREFAULT_THREAD_COUNT, MAX_PREFAULT_BYTES)
-            .context("failed to start the cache's threads")?;
-    }
+    start_growth_prefault(PREFAULT_THREAD_COUNT, MAX_PREFAULT_BYTES)
+        .context("failed to start the cache's threads")?;
     let runtime = tokio::runtime::Runtime::new().context("failed to start the cache's threads")?;
     let listener = runtime.block_on(bind_listener(arguments.listen))?;
     let metrics_listener = (arguments
