@@ -53,7 +53,6 @@ huge pages only through an environment variable, and returns only that heap's en
 | `cdg status` of one file: CPU ms; MiB. Medians of 61 | 14.0; 30 | 14.2; 32 |
 | **The prefault fills the region,** not a buffer that mimalloc then divides: MiB that it adds to the peak | 26 in the replay | 2 to 5 |
 | **It runs at `SCHED_IDLE`,** not at nice 10, where it delayed the last announcements of backlogs from 0.7 to 1.1 s | Not measured alone | |
-| **Two threads fault in 16 MiB ahead of a cache's growth:** CPU ms of its connections' threads, with four replicas | 529, 614, 526 | 441, 411, 458, and 56 to 167 in the new threads. 14 MiB more |
 | **Reno on a cache's connections within its machine,** because BBR paces with timers. CPU ms of sender and receiver for 805 MB, in a C program | 418, 437 | 310, 263 |
 | **One direct write for each commit,** not four of 1 MiB. MiB/s of eight writers in a script, mean of four runs on the storm's machines | 1,491 | 1,615 |
 
@@ -69,8 +68,21 @@ A replica's CPU time on the development machine did not change beyond the noise,
 
 It gains about 0.35 s at the median, because cores are 50 to 90% idle from 0.3 to 1.5 s and fully busy afterwards. So it stays.
 
+**The region on 41 machines** (384022d6, one run of each, with differently loaded nodes):
+
+| | Peak MiB | A replica's CPU time: median; p99 | Ready: median; p99 | Rejoin |
+| --- | --- | --- | --- | --- |
+| Neither region nor prefault | 301 | 2.27; 3.00 | 3.38; 4.82 | 4.38; 5.26 |
+| The region, without the replicas' prefault | 271 | 2.25; 3.11 | 3.86; 6.67 | 4.91; 7.21 |
+| Both, and the caches' prefault below | 287 | 2.28; 3.18 | 4.15; 4.82 | 4.21; 5.01 |
+| Both, without that | 277 | 2.14; 3.02 | 3.57; 4.71 | 4.54; 4.89 |
+
+The region saves 30 MiB there too, and the prefault adds 6 to 16. **These runs show no gain in time:** the expected 4% is less than their variation.
+
 ## What failed
 
+- **Two threads that fault in 16 MiB ahead of a cache's growth** (added in 647a0f25, and removed with this entry). With four local replicas, the connections' threads took 441, 411 and 458 ms
+  instead of 529, 614 and 526, and the new ones 56 to 167. I expected first accesses to limit a connection between caches. On 41 machines the run without them was as fast.
 - **Sending blocks without a copy.** For 805 MB over loopback with Reno, `sendfile` from a memfd took 121 to 164 ms and `vmsplice` 25 to 38, against 136 to 162 for `write`. But the
   receiver then took 294 to 523 instead of 127 to 155, probably because it copies from cold pages of 4 KiB. Not built.
 - **A read buffer of 512 KiB** made a quarter of the system calls, and saved no time.

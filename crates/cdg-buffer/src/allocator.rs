@@ -40,25 +40,6 @@ pub fn enable_region() {
     }
 }
 
-/// Starts `thread_count` threads that fault in up to `max_bytes` ahead of the region's growth, so that
-/// the threads that fill new buffers need not. Does nothing without a region.
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-pub fn start_growth_prefault(thread_count: usize, max_bytes: usize) -> std::io::Result<()> {
-    #[cfg(target_os = "linux")]
-    if let Some(region) = crate::region::REGION.get() {
-        region.set_max_lookahead(max_bytes);
-        for _ in 0..thread_count {
-            let builder = std::thread::Builder::new().name("cdg-prefault".into());
-            builder.spawn(|| {
-                loop {
-                    region.prefault_next_page();
-                }
-            })?;
-        }
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -8,7 +8,7 @@
 
 use std::alloc::Layout;
 use std::ops::Range;
-use std::sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
@@ -39,7 +39,6 @@ pub(crate) struct Region {
     epoch: Instant,
     purge_delay_ms: u64,
     state: Mutex<State>,
-    prefault_requested: Condvar,
 }
 
 struct State {
@@ -47,12 +46,6 @@ struct State {
     /// For each slice, when its last freed bytes may return to the kernel, or 0 if they have.
     release_times_ms: Box<[u64]>,
     next_purge_ms: u64,
-    /// The most bytes after a growing region's last buffer that [`Region::prefault_next_page`] faults in.
-    max_lookahead_bytes: usize,
-    /// The huge pages up to the last that a buffer has used, and that the kernel has not taken back.
-    used_page_count: usize,
-    /// The indexes of the huge pages that are yet to be faulted in.
-    requested_pages: Range<usize>,
 }
 
 /// Returns whether a region takes buffers with `layout`.
@@ -87,11 +80,7 @@ impl Region {
                 free_extents,
                 release_times_ms: vec![0; REGION_BYTES / SLICE_BYTES].into(),
                 next_purge_ms: purge_delay_ms,
-                max_lookahead_bytes: 0,
-                used_page_count: 0,
-                requested_pages: 0..0,
             }),
-            prefault_requested: Condvar::new(),
         })
     }
 
@@ -122,9 +111,6 @@ impl Region {
         let dirty_slice = list_slices(&(start..start + size))
             .filter(|_| is_zeroed)
             .rfind(|&index| state.release_times_ms[index] != 0);
-        if state.max_lookahead_bytes > 0 {
-            self.request_prefault(&mut state, start + size);
-        }
         drop(state);
         let pointer = self.get_pointer(start);
         if let Some(index) = dirty_slice {
@@ -179,11 +165,6 @@ impl Region {
             for run in times_ms.chunk_by_mut(|left, right| is_expired(left) == is_expired(right)) {
                 if is_expired(&run[0]) && self.release_slices(index..index + run.len()) {
                     run.fill(0);
-                    if extent.end == REGION_BYTES {
-                        let page_count = (index * SLICE_BYTES).div_ceil(HUGE_PAGE_BYTES);
-                        state.used_page_count = state.used_page_count.min(page_count);
-                        state.requested_pages = 0..0;
-                    }
                 }
                 index += run.len();
             }
@@ -217,33 +198,6 @@ impl Region {
     pub fn prefault_prefix(&self, byte_count: usize) {
         let indexes = 0..byte_count.min(REGION_BYTES) / HUGE_PAGE_BYTES;
         indexes.rev().for_each(|index| self.prefault_page(index));
-    }
-
-    pub fn set_max_lookahead(&self, byte_count: usize) {
-        self.lock_state().max_lookahead_bytes = byte_count;
-    }
-
-    /// Requests the pages after a new buffer that ends at `end`, if the region has grown by a page. They
-    /// are at most as many as those before it.
-    fn request_prefault(&self, state: &mut State, end: usize) {
-        let page_count = end.div_ceil(HUGE_PAGE_BYTES);
-        if page_count > state.used_page_count {
-            state.used_page_count = page_count;
-            let lookahead_end = REGION_BYTES.min(end + state.max_lookahead_bytes.min(end));
-            state.requested_pages =
-                state.requested_pages.start.max(page_count)..lookahead_end / HUGE_PAGE_BYTES;
-            self.prefault_requested.notify_all();
-        }
-    }
-
-    /// Waits until the region grows, and faults in one of the pages that it needs next.
-    pub fn prefault_next_page(&self) {
-        let mut state = (self.prefault_requested)
-            .wait_while(self.lock_state(), |state| state.requested_pages.is_empty())
-            .unwrap_or_else(PoisonError::into_inner);
-        let index = state.requested_pages.next();
-        drop(state);
-        index.inspect(|&index| self.prefault_page(index));
     }
 }
 
@@ -339,23 +293,6 @@ mod tests {
             let resident_bytes = count_resident_bytes(&region, 2 * BUFFER_BYTES);
             assert_eq!(resident_bytes, buffer_count * BUFFER_BYTES);
         }
-    }
-
-    #[test]
-    fn only_a_growing_region_requests_its_next_pages() {
-        let region = Region::new(Duration::from_secs(3600)).unwrap();
-        region.set_max_lookahead(3 * HUGE_PAGE_BYTES);
-        let allocate_pages = |page_count| {
-            region.allocate_buffer(page_count * HUGE_PAGE_BYTES, false);
-            region.lock_state().requested_pages.clone()
-        };
-        assert_eq!(allocate_pages(2), 2..4);
-        assert_eq!(allocate_pages(2), 4..7);
-        (0..2).for_each(|_| region.prefault_next_page());
-        assert_eq!(allocate_pages(1), 6..8);
-        // SAFETY: the first buffer is not used.
-        unsafe { region.resize_buffer(0, 2 * HUGE_PAGE_BYTES, 0) };
-        assert_eq!(allocate_pages(1), 6..8);
     }
 
     #[test]

@@ -4,17 +4,12 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
 use anyhow::{Context, Result, ensure};
-use cdg_buffer::allocator::{enable_region, start_growth_prefault};
+use cdg_buffer::allocator::enable_region;
 use cdg_cache::{CacheConfig, IpNet, run_cache};
 use tokio::net::TcpListener;
 
 use super::allocator::delay_memory_release;
 use super::signals::StopSignal;
-
-/// A virtual machine serves one thread's first accesses at about 300 MB/s, which would limit the rate of
-/// the connection to a peer. See `journal/replica-kernel-time.md`.
-const PREFAULT_THREAD_COUNT: usize = 2;
-const MAX_PREFAULT_BYTES: usize = 16 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -43,8 +38,6 @@ pub fn run_cache_command(arguments: Arguments) -> Result<()> {
     delay_memory_release();
     enable_region();
     let mut stop_signal = StopSignal::install()?;
-    start_growth_prefault(PREFAULT_THREAD_COUNT, MAX_PREFAULT_BYTES)
-        .context("failed to start the cache's threads")?;
     let runtime = tokio::runtime::Runtime::new().context("failed to start the cache's threads")?;
     let listener = runtime.block_on(bind_listener(arguments.listen))?;
     let metrics_listener = (arguments
