@@ -55,3 +55,13 @@ Differences of clocks are 6% of those, but over a tenth of the time, because eac
 file's tree is expanded at once.
 
 **The first page of 100 overlaps still takes 6.5 s and touches about 400 MiB** after this storm. It needs whole regions, so it compares the edits of every line of the first files. No step of the storm asks for it.
+
+## Differences from the model that new seeds found
+
+Of 800 new seeds, two fail `histories_with_revivals_match_the_model`, and both also fail without these changes. I did not find out whether the engine or the model is wrong.
+To repeat one: `CDG_SEED=900354 CDG_SEED_COUNT=1 cargo test -p cdg-core --test properties histories_with_revivals`.
+
+| Seed | Difference |
+| --- | --- |
+| 900354 | An overlap has the same range and messages, but the engine lists one more delta, an ancestor of another side |
+| 900724 | The engine has a comment on a character of one file, and the model has it on deleted text of another |
