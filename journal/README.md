@@ -66,6 +66,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Storm downloads: who sends, and how much at once](storm-downloads.md)
 - [What a storm's merge costs one replica](storm-merge-cost.md)
 - [What conflicts and layers cost after a `mixed` storm](storm-conflicts-and-layers.md)
+- [Overlapping the storm's uploads and downloads](storm-overlap.md)
 - [Storm pacing: other threads' latency](storm-pacing.md)
 - [The storm through `cdg watch`](storm-watcher.md)
 - [Where the storm's time goes](storm-time.md)

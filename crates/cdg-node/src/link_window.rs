@@ -14,12 +14,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cdg_replication::NodeId;
 
-static TIMELINE: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("CDG_EXPERIMENT_TIMELINE").is_ok());
-static MIN_LINK_MIB: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-    std::env::var("CDG_EXPERIMENT_MIN_LINK_MIB").map_or(0, |value| value.parse().unwrap_or(0))
-});
-
 const MIN_WINDOW_BYTES: u64 = 1 << 20;
 const INITIAL_WINDOW_BYTES: u64 = 2 << 20;
 const PROBES_PER_WINDOW: u64 = 8;
@@ -100,9 +94,6 @@ pub(crate) struct LinkWindow {
     /// The peers that were sent a packet since the last broadcast.
     contacted_peers: BTreeSet<NodeId>,
     paths: BTreeMap<NodeId, Path>,
-    next_log_us: u64,
-    logged_bytes: u64,
-    last_delays_us: (i64, u64),
 }
 
 impl LinkWindow {
@@ -122,8 +113,7 @@ impl LinkWindow {
         } else if self.is_draining(now_us) {
             0
         } else {
-            (self.window_bytes.max(*MIN_LINK_MIB << 20)).saturating_sub(self.get_queued_bytes())
-                as usize
+            self.window_bytes.saturating_sub(self.get_queued_bytes()) as usize
         }
     }
 
@@ -139,17 +129,6 @@ impl LinkWindow {
     /// Returns the probe that is due, and its recipients. Call it at the end of each turn.
     pub fn poll_probe(&mut self, now_us: u64) -> Option<(Probe, Vec<NodeId>)> {
         let queued_bytes = self.get_queued_bytes();
-        if *TIMELINE && now_us >= self.next_log_us && self.sent_bytes > self.logged_bytes {
-            eprintln!(
-                "LW window_kb={} queued_kb={} sent_kb={} queueing_us={} echo_us={}",
-                self.window_bytes / 1000,
-                queued_bytes / 1000,
-                (self.sent_bytes - self.logged_bytes) / 1000,
-                self.last_delays_us.0,
-                self.last_delays_us.1
-            );
-            (self.next_log_us, self.logged_bytes) = (now_us + 100_000, self.sent_bytes);
-        }
         let unprobed_bytes = self.sent_bytes - self.probed_bytes;
         let is_due = unprobed_bytes >= self.window_bytes / PROBES_PER_WINDOW
             || self.is_draining(now_us) && (queued_bytes == 0 || unprobed_bytes > 0);
@@ -208,9 +187,6 @@ impl LinkWindow {
             return;
         }
         let queueing_us = one_way_delay_us.wrapping_sub(path.one_way_delay_us.median);
-        if byte_count > 0 {
-            self.last_delays_us = (queueing_us, now_us.saturating_sub(probe.sent_us));
-        }
         let target_us = (TARGET_ROUND_TRIP_COUNT * path.round_trip_us.median)
             .clamp(MIN_TARGET_DELAY_US, MAX_TARGET_DELAY_US);
         let error = (1.0 - queueing_us as f64 / target_us as f64).clamp(-1.0, 1.0);

@@ -61,7 +61,8 @@ pub enum ClientFrame {
         version: Version,
     },
     /// Follows Hello on a connection that a node has opened for a client. With `is_final` that node
-    /// is a member, and the receiver forwards nothing further.
+    /// is a member, and the receiver forwards nothing further. A client also sends it, with `is_final`,
+    /// to the follower that the host has named as the source for its cache.
     Relayed {
         is_final: bool,
     },

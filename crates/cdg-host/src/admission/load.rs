@@ -2,7 +2,8 @@
 //!
 //! Downloads delay uploads and their replication, on the host and on its followers: they take the link,
 //! the processors and the TCP acknowledgements' position in the queue. No replica is ready before the
-//! last upload, so downloads wait. See `journal/storm-acknowledgements.md`.
+//! last upload, so downloads wait, above all on the host. See `journal/storm-acknowledgements.md` and
+//! `journal/storm-overlap.md`.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +21,7 @@ const BACKLOG_TIMEOUT_MS: u64 = 1500;
 /// What large downloads may send in each millisecond from the busy node, whose link limits the uploads,
 /// and from its followers.
 const HOST_BYTES_PER_MS: usize = 20_000;
-const FOLLOWER_BYTES_PER_MS: usize = 50_000;
+const FOLLOWER_BYTES_PER_MS: usize = 400_000;
 /// After these times, that rate doubles in each interval, so that endless uploads starve no download.
 /// A host with a slow link needs the longer one for a storm.
 const HOST_RATE_DURATION_MS: u64 = 5000;
@@ -184,7 +185,7 @@ mod tests {
         assert!(!state.is_busy);
         assert_eq!(
             [budgets[0], budgets[200], budgets[201], budgets[599]],
-            [500_000, 500_000, 1_000_000, 128_000_000]
+            [4_000_000, 4_000_000, 8_000_000, 1_024_000_000]
         );
     }
 }

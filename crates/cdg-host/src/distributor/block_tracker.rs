@@ -187,7 +187,7 @@ fn select_parent(
     let member_count = members.clone().count();
     let max_depth = (member_count.checked_ilog2()? as usize).min(MAX_ROUTE_LENGTH - 1);
     members
-        .take(member_count - member_count / 3 * *super::experiment::EARLY_PARENTS as usize)
+        .take(member_count - member_count / 3)
         .filter(|(_, holder)| usize::from(holder.depth) <= max_depth)
         .min_by_key(|(_, holder)| {
             let byte_count = assigned_bytes.get(&holder.cache.address).copied();

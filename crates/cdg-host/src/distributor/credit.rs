@@ -18,6 +18,9 @@ const INITIAL_WINDOW_DIVISOR: u64 = 2;
 const MIN_WINDOW_DIVISOR: u64 = 16;
 /// A credit request follows each such fraction of the window.
 const REQUEST_INTERVAL_DIVISOR: u64 = 4;
+/// A fixed window is this many times the largest direct one. A block passes several busy machines, in about
+/// 200 ms, and the window over that time bounds the rate of all caches.
+const FIXED_WINDOW_FACTOR: u64 = 3;
 /// The reserved credit, as a fraction of the largest direct window.
 const RESERVE_DIVISOR: u64 = 2;
 /// An echo is prompt if it takes at most two unloaded round trips and this long.
@@ -70,10 +73,6 @@ impl Credit {
         self.sent_bytes
     }
 
-    pub fn get_transit_bytes(&self) -> u64 {
-        self.sent_bytes - self.confirmed_bytes
-    }
-
     /// Charges a block that the next frame refers to.
     pub fn add_referenced_bytes(&mut self, byte_count: usize) {
         self.sent_bytes += byte_count as u64;
@@ -112,7 +111,7 @@ impl CreditPool {
 
     fn get_window_bytes(&self, credit: &Credit) -> u64 {
         if credit.has_fixed_window {
-            return self.max_window_bytes * *super::experiment::WINDOW_FACTOR;
+            return self.max_window_bytes * FIXED_WINDOW_FACTOR;
         }
         let active_count = self.active_weight / RELAYED_PER_DIRECT_COUNT;
         let share_bytes = (self.max_total_bytes / active_count.max(1)).max(self.piece_bytes);

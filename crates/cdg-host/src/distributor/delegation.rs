@@ -13,7 +13,6 @@ use cdg_wire::{Delegation, ServerFrame, Stream};
 
 use super::Distributor;
 use super::download_state::{Download, HOST_INDEX};
-use super::experiment;
 use super::turns::MIN_SHARING_SESSION_COUNT;
 use crate::context::Context;
 use crate::shard_host::{Thread, ThreadTable};
@@ -27,6 +26,8 @@ const MIN_SOURCES_WITHOUT_HOST: usize = 7;
 /// A client that lacks files and has a cache counts as this many sessions for the transcript hold. It has
 /// two, and the transcripts of its neighbours take its machine's cores.
 const CACHED_CLIENT_WEIGHT: usize = 4;
+/// See [`Distributor::defer_entries`].
+const ENTRY_DEFERRAL_MS: u64 = 100;
 const BALANCE_INTERVAL_MS: u64 = 20;
 /// Sessions move while one source has 1.5 times the downloads of another, plus this many.
 const BALANCE_TOLERANCE: usize = 2;
@@ -137,7 +138,6 @@ impl Distributor {
             && let Some(audience) = self.audiences.get_mut(&download.thread)
         {
             let is_storm = context.admission.is_busy()
-                && *experiment::FOLLOWER_SOURCE > 0
                 && thread.sessions.len() as u64 >= MIN_SHARING_SESSION_COUNT;
             let candidate = route.followers.last().filter(|_| is_storm);
             address =
@@ -171,7 +171,7 @@ impl Distributor {
         if let Some(download) = self.downloads.get_mut(&connection)
             && is_receiving_backlog(context, &threads[download.thread])
         {
-            download.source.deferral_end_ms = Some(context.now_ms + *experiment::DEFERRAL_MS);
+            download.source.deferral_end_ms = Some(context.now_ms + ENTRY_DEFERRAL_MS);
             self.balancer.threads.insert(download.thread);
         }
     }

@@ -97,7 +97,6 @@ pub(super) struct Download {
     pub(super) fetched_transcript_offset: u64,
     pub(super) has_skipped_transcripts: bool,
     pub is_subscribed: bool,
-    pub has_uploaded: bool,
     /// Whether the session is in a queue of the scheduler, or waits for a read.
     pub is_scheduled: bool,
     /// The queue for transcripts counts apart, so that new files need not wait for that turn.
@@ -133,7 +132,6 @@ impl Download {
             fetched_transcript_offset: 0,
             has_skipped_transcripts: false,
             is_subscribed: false,
-            has_uploaded: false,
             is_scheduled: false,
             is_in_transcript_queue: false,
             has_request: false,
@@ -254,7 +252,6 @@ impl Download {
 
     /// Excludes the session's own `entry` from its download.
     pub fn skip_own_entry(&mut self, entry: &Entry) {
-        self.has_uploaded = true;
         if self.position.entry_offset == entry.start.offset {
             self.advance_entries(entry.start.offset..entry.end.offset, true);
         }

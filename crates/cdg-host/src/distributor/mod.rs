@@ -12,7 +12,6 @@ mod credit;
 mod delegation;
 mod download_state;
 mod downloads;
-mod experiment;
 mod reads;
 mod scheduler;
 mod streams;
@@ -65,7 +64,6 @@ pub(crate) struct Distributor {
     scheduler: DownloadScheduler,
     balancer: Balancer,
     withheld: WithheldDownloads,
-    timeline: experiment::Timeline,
     jobs: VecDeque<Job<DownloadJobOutput>>,
 }
 
@@ -83,7 +81,6 @@ impl Distributor {
             scheduler: DownloadScheduler::default(),
             balancer: Balancer::default(),
             withheld: WithheldDownloads::default(),
-            timeline: Default::default(),
             jobs: VecDeque::new(),
         }
     }
@@ -96,7 +93,6 @@ impl Distributor {
         self.credits.now_ms = context.now_ms;
         self.tracker.handle_tick(context.now_ms);
         self.balance_downloads(context, threads);
-        self.log_timeline(context, threads);
         self.resume_withheld_downloads(context, threads);
     }
 

@@ -176,3 +176,26 @@ impl TranscriptHold {
             .is_some_and(|interval_ms| now_ms < interval_ms.start + max_hold_ms);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns when a hold ends for which `lagging_count` of 100 sessions lack files from 1 s on.
+    fn find_release_ms(lagging_count: usize, saturation_end_ms: u64) -> Option<u64> {
+        let mut hold = TranscriptHold::default();
+        (0..60_000).step_by(20).find(|&now_ms| {
+            let is_saturated = now_ms <= saturation_end_ms;
+            hold.update(now_ms, 100, lagging_count, now_ms <= 1000, is_saturated);
+            !hold.is_active
+        })
+    }
+
+    #[test]
+    fn hold_lasts_longer_only_while_files_fill_the_link() {
+        assert_eq!(find_release_ms(10, 0), Some(1100));
+        assert_eq!(find_release_ms(50, 0), Some(5000));
+        assert_eq!(find_release_ms(10, 7000), Some(7200));
+        assert_eq!(find_release_ms(50, u64::MAX), Some(20_000));
+    }
+}

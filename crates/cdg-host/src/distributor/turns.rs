@@ -4,7 +4,6 @@ use cdg_wire::{Delivery, Refusal, Stream};
 
 use super::Distributor;
 use super::cache::CacheKey;
-use super::experiment;
 use super::scheduler::{Budget, Priority};
 use super::streams::DownloadContext;
 use crate::ConnectionId;
@@ -22,8 +21,6 @@ const BUSY_CACHED_COST_DIVISOR: usize = 4;
 /// Such a turn costs at least this much of that budget. References are small, but each write of them
 /// costs several packets, so a session gets those of many uploads at once.
 const MIN_BUSY_CACHED_TURN_BYTES: usize = 16 << 10;
-/// On a follower they may use this many times its budget, which is enough for one copy of the uploads.
-const FOLLOWER_CACHED_COST_DIVISOR: usize = 8;
 /// With this many sessions, other clients of a cache probably need the same blocks.
 pub(super) const MIN_SHARING_SESSION_COUNT: u64 = 16;
 
@@ -225,25 +222,18 @@ impl Distributor {
         connection: ConnectionId,
         sent_bytes: usize,
     ) -> Budget {
-        let is_busy = context.admission.is_busy();
-        let (link_bytes, rate_bytes) = match self.downloads.get(&connection) {
-            Some(download) if download.blocks.is_some() && is_busy && sent_bytes > 0 => (
-                sent_bytes,
-                (sent_bytes / BUSY_CACHED_COST_DIVISOR).max(MIN_BUSY_CACHED_TURN_BYTES),
-            ),
-            Some(download) if download.blocks.is_some() => {
-                (sent_bytes, sent_bytes / FOLLOWER_CACHED_COST_DIVISOR)
-            }
+        let download = self.downloads.get(&connection);
+        let is_cached = download.is_some_and(|download| download.blocks.is_some());
+        let link_bytes = match download {
             // A relaying node gets each payload once for all its sessions.
-            Some(download) if download.credit.is_relayed() => {
-                let byte_count = sent_bytes / threads[download.thread].sessions.len().isqrt();
-                (byte_count, byte_count)
+            Some(download) if download.credit.is_relayed() && !is_cached => {
+                sent_bytes / threads[download.thread].sessions.len().isqrt()
             }
-            _ if is_busy => (sent_bytes, sent_bytes),
-            _ => (
-                sent_bytes,
-                sent_bytes / *experiment::FOLLOWER_FACTOR as usize,
-            ),
+            _ => sent_bytes,
+        };
+        let rate_bytes = match is_cached && sent_bytes > 0 && context.admission.is_busy() {
+            true => (sent_bytes / BUSY_CACHED_COST_DIVISOR).max(MIN_BUSY_CACHED_TURN_BYTES),
+            false => link_bytes,
         };
         Budget {
             link_bytes,
@@ -256,15 +246,8 @@ impl Distributor {
     fn is_holding_transcripts(&self, connection: ConnectionId) -> bool {
         self.downloads.get(&connection).is_some_and(|download| {
             let audience = &self.audiences[&download.thread];
-            let is_exempt = download.source.has_cache
-                && match *experiment::EARLY_TRANSCRIPTS {
-                    0 => false,
-                    3 => true,
-                    mode => {
-                        audience.cache_source.get_follower_address().is_some()
-                            && (mode == 2 || download.has_uploaded)
-                    }
-                };
+            let is_exempt =
+                download.source.has_cache && audience.cache_source.get_follower_address().is_some();
             audience.transcript_hold.is_active && !is_exempt
         })
     }
@@ -342,7 +325,6 @@ impl Distributor {
         for (thread, key) in unsealed_blocks {
             self.request_read(context, threads, thread, key, None);
         }
-        self.timeline.sent_bytes[priority as usize] += sent_bytes;
         sent_bytes
     }
 }
