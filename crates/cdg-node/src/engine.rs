@@ -269,6 +269,7 @@ impl Engine {
             (self.host).set_receiving_backlog(self.replication.is_receiving_backlog());
             self.host.handle_tick(now.as_millis() as u64);
             self.replication.set_backlog(self.host.is_busy());
+            (self.routes).publish_matched_indexes(&self.replication, &mut self.host);
             self.resume_sessions();
         }
         let now_us = now.as_micros() as u64;

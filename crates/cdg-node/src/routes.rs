@@ -63,6 +63,17 @@ impl RouteTable {
         }
     }
 
+    /// Tells `host` how far the followers are in the shards whose downloads it may delegate to one.
+    pub fn publish_matched_indexes(&self, replication: &Replication, host: &mut Host) {
+        for shard in host.list_storm_shards() {
+            let indexes = (self.routes[shard as usize].usable_voters.iter()).filter_map(|&node| {
+                let address = self.get_peer_address(replication, node)?;
+                Some((address, replication.get_matched_index(shard, node)))
+            });
+            host.set_matched_indexes(shard, indexes.collect());
+        }
+    }
+
     /// Tells `host` which other members can serve its downloads.
     fn publish_members(&self, replication: &Replication, host: &mut Host) {
         let nodes = BTreeSet::from_iter(self.routes.iter().flat_map(|route| &route.usable_voters));

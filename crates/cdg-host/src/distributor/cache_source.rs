@@ -10,10 +10,19 @@ use cdg_wire::{Delegation, DownloadPosition, Stream};
 /// is busy, and either stream afterwards.
 const BUSY_LAG_TIMEOUT_MS: u64 = 600;
 const LAG_TIMEOUT_MS: u64 = 2000;
+/// A commit needs only one follower. The source is replaced if it stores the log this much later than
+/// another, and after this many such changes by the host.
+const REPLICATION_LAG_TIMEOUT_MS: u64 = 150;
+const MAX_SWITCH_COUNT: u32 = 3;
 /// The source is selected again after this time without a delegation.
 const IDLE_TIMEOUT_MS: u64 = 5000;
 
-/// The progress of the fastest client in one stream.
+pub(super) fn find_matched_index(indexes: &[(String, u64)], address: &str) -> Option<u64> {
+    let (_, index) = indexes.iter().find(|(other, _)| other == address)?;
+    Some(*index)
+}
+
+/// The progress of the fastest client in one stream, or of the follower in the shard's log.
 #[derive(Default)]
 struct StreamProgress {
     delegated_offset: u64,
@@ -45,6 +54,8 @@ pub(super) struct CacheSource {
     host_end_offset: u64,
     entries: StreamProgress,
     transcripts: StreamProgress,
+    replication: StreamProgress,
+    switch_count: u32,
 }
 
 impl CacheSource {
@@ -61,8 +72,11 @@ impl CacheSource {
         candidate: Option<&String>,
     ) -> Option<&String> {
         if now_ms >= std::mem::replace(&mut self.last_delegation_ms, now_ms) + IDLE_TIMEOUT_MS {
-            (self.follower_address, self.has_follower_failed) = (None, false);
-            (self.entries, self.transcripts) = Default::default();
+            *self = Self {
+                last_delegation_ms: now_ms,
+                host_end_offset: self.host_end_offset,
+                ..Self::default()
+            };
         }
         if self.follower_address.is_none() && !self.has_follower_failed {
             self.follower_address = candidate.cloned();
@@ -95,6 +109,27 @@ impl CacheSource {
 
     pub fn record_failure(&mut self) {
         self.has_follower_failed |= self.follower_address.is_some();
+    }
+
+    /// Returns true once if the follower is behind another in `matched_indexes`. The next delegation selects
+    /// the source again.
+    pub fn poll_switch(&mut self, now_ms: u64, matched_indexes: &[(String, u64)]) -> bool {
+        let Some(index) = (self.follower_address.as_ref())
+            .and_then(|address| find_matched_index(matched_indexes, address))
+        else {
+            return false;
+        };
+        let indexes = matched_indexes.iter().map(|(_, index)| *index);
+        self.replication.delegated_offset = indexes.max().unwrap_or(index);
+        self.replication.received_offset = index;
+        if !(self.replication).poll_lag(now_ms, REPLICATION_LAG_TIMEOUT_MS) {
+            return false;
+        }
+        self.switch_count += 1;
+        self.has_follower_failed = self.switch_count >= MAX_SWITCH_COUNT;
+        self.follower_address = None;
+        (self.entries, self.transcripts, self.replication) = Default::default();
+        true
     }
 
     /// Returns true once if the host replaces the follower. `followers` are the healthy ones.

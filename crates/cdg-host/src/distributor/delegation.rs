@@ -9,9 +9,10 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use cdg_wire::{Delegation, ServerFrame, Stream};
+use cdg_wire::{Delegation, ServerFrame, ShardId, Stream};
 
 use super::Distributor;
+use super::cache_source::find_matched_index;
 use super::download_state::{Download, HOST_INDEX};
 use super::turns::MIN_SHARING_SESSION_COUNT;
 use crate::context::Context;
@@ -88,6 +89,20 @@ impl Distributor {
         self.balancer.members = addresses;
     }
 
+    pub fn list_storm_shards(&self, context: &Context, threads: &ThreadTable) -> BTreeSet<ShardId> {
+        (self.large_audiences.iter())
+            .filter(|id| {
+                context.admission.is_busy()
+                    || (self.audiences[id].cache_source.get_follower_address()).is_some()
+            })
+            .filter_map(|&id| Some(threads.get(id)?.shard))
+            .collect()
+    }
+
+    pub fn set_matched_indexes(&mut self, shard: ShardId, indexes: Vec<(String, u64)>) {
+        self.followers[shard as usize].matched_indexes = indexes;
+    }
+
     /// Delegates the rest of `stream`, unless the session's own connection leads to its source.
     pub(super) fn delegate_download(
         &mut self,
@@ -139,7 +154,10 @@ impl Distributor {
         {
             let is_storm = context.admission.is_busy()
                 && thread.sessions.len() as u64 >= MIN_SHARING_SESSION_COUNT;
-            let candidate = route.followers.last().filter(|_| is_storm);
+            let indexes = &self.followers[thread.shard as usize].matched_indexes;
+            let candidate = (route.followers.iter())
+                .max_by_key(|address| find_matched_index(indexes, address))
+                .filter(|_| is_storm);
             address =
                 (audience.cache_source).select_follower(context.now_ms, delegation, candidate);
             if stream == Stream::Transcripts {
@@ -192,6 +210,8 @@ impl Distributor {
             context.admission.is_busy(),
             followers,
         );
+        let indexes = &self.followers[thread.shard as usize].matched_indexes;
+        let has_failed = has_failed || (audience.cache_source).poll_switch(context.now_ms, indexes);
         let has_follower = audience.cache_source.get_follower_address().is_some();
         let may_defer = has_follower && is_receiving_backlog(context, thread);
         for &connection in &thread.sessions {

@@ -7,6 +7,7 @@ use super::Distributor;
 use super::download_state::{BlockFetch, Download};
 use super::reads::DownloadJobOutput;
 use super::streams::DownloadContext;
+use super::turns::MIN_SHARING_SESSION_COUNT;
 use crate::ConnectionId;
 use crate::context::Context;
 use crate::shard_host::{DownloadRequest, OpenedSession, SessionKind, Thread, ThreadTable};
@@ -24,10 +25,11 @@ impl Distributor {
             DownloadRequest::Fetch(_) => SessionKind::Fetch,
         };
         let download = self.downloads.entry(session.connection).or_insert_with(|| {
-            self.audiences
-                .entry(session.thread)
-                .or_default()
-                .download_count += 1;
+            let audience = self.audiences.entry(session.thread).or_default();
+            audience.download_count += 1;
+            if audience.download_count as u64 >= MIN_SHARING_SESSION_COUNT {
+                self.large_audiences.insert(session.thread);
+            }
             let is_relayed = context.connections[&session.connection].is_relayed;
             Download::new(session.thread, kind, session.has_write_role, is_relayed)
         });
@@ -58,6 +60,9 @@ impl Distributor {
         // Small entries pin the storage blocks that they were read from, and are cheap to read again.
         if download_count == subscriber_count {
             self.cache.remove_small_entries(id, 0..u64::MAX);
+        }
+        if (download_count as u64) < MIN_SHARING_SESSION_COUNT {
+            self.large_audiences.remove(&id);
         }
         if download_count == 0 {
             self.audiences.remove(&id);

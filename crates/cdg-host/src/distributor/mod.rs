@@ -56,6 +56,8 @@ pub(crate) struct Distributor {
     downloads: FxHashMap<ConnectionId, Download>,
     /// One for each thread that has downloads.
     audiences: FxHashMap<ThreadId, Audience>,
+    /// The threads with enough downloads for a follower to supply their caches.
+    large_audiences: BTreeSet<ThreadId>,
     /// Indexed by shard.
     followers: Vec<FollowerState>,
     cache: Cache,
@@ -72,6 +74,7 @@ impl Distributor {
         Self {
             downloads: FxHashMap::default(),
             audiences: FxHashMap::default(),
+            large_audiences: BTreeSet::new(),
             followers: (0..config.shard_count)
                 .map(|_| FollowerState::default())
                 .collect(),

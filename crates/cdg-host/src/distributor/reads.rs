@@ -14,13 +14,15 @@ use crate::shard_host::{Thread, ThreadTable};
 use crate::store::ReadError;
 use crate::{ConnectionId, ThreadId};
 
-/// The progress of a shard that this node follows.
+/// The progress of a shard that this node follows, or of its followers if it leads.
 #[derive(Default)]
 pub(super) struct FollowerState {
     /// The number of batches that this node has applied as a follower.
     applied_count: u64,
     /// The fetches that wait for this follower to apply more of the log.
     pub stalled_fetches: BTreeSet<ConnectionId>,
+    /// See [`crate::Host::set_matched_indexes`].
+    pub matched_indexes: Vec<(String, u64)>,
 }
 
 pub(crate) enum DownloadJobOutput {

@@ -11,6 +11,16 @@ use crate::shards::{ClientRead, Completion, ConfirmedRead, ShardRoute};
 use crate::store::WriteBatch;
 
 impl Host {
+    /// Returns the shards for which [`Self::set_matched_indexes`] is due after each tick.
+    pub fn list_storm_shards(&self) -> std::collections::BTreeSet<ShardId> {
+        (self.distributor).list_storm_shards(&self.context, &self.shard_host.threads)
+    }
+
+    /// Sets the address of each healthy follower of `shard`, with the last index that it has stored.
+    pub fn set_matched_indexes(&mut self, shard: ShardId, indexes: Vec<(String, u64)>) {
+        self.distributor.set_matched_indexes(shard, indexes);
+    }
+
     pub fn set_route(&mut self, shard: ShardId, route: ShardRoute) {
         if self.context.shards.get(shard).is_none() {
             return;

@@ -115,7 +115,7 @@ impl Group {
         })
     }
 
-    pub(super) fn get_matched_index(&self, node: NodeId) -> u64 {
+    pub fn get_matched_index(&self, node: NodeId) -> u64 {
         self.raft
             .prs()
             .get(node)

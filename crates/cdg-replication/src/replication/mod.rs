@@ -423,6 +423,11 @@ impl Replication {
         self.groups[shard as usize].get_leader(&self.context)
     }
 
+    /// The last index of `shard` that `node` has stored, as far as this node knows as the leader.
+    pub fn get_matched_index(&self, shard: ShardId, node: NodeId) -> u64 {
+        self.groups[shard as usize].get_matched_index(node)
+    }
+
     pub fn get_address(&self, node: NodeId) -> Option<&str> {
         self.context.peers.get_address(node)
     }

@@ -74,6 +74,8 @@ pub(super) struct Bandwidth {
     bytes_per_second: u64,
     /// The nodes whose outgoing link has another rate.
     pub egress_rates: BTreeMap<NodeId, u64>,
+    /// The nodes that receive from their peers with a smaller congestion window.
+    pub peer_window_bytes: BTreeMap<NodeId, usize>,
     one_way_delay: Duration,
     flows: BTreeMap<Flow, FlowState>,
     /// The time at which each queue is empty.
@@ -88,6 +90,7 @@ impl Bandwidth {
         Self {
             bytes_per_second,
             egress_rates: BTreeMap::new(),
+            peer_window_bytes: BTreeMap::new(),
             one_way_delay,
             flows: BTreeMap::new(),
             idle_times: BTreeMap::new(),
@@ -132,7 +135,13 @@ impl Bandwidth {
 
     /// Returns whether `flow` had a segment to send, and the window for it.
     fn send_segment(&mut self, scheduler: &mut Scheduler, flow: Flow) -> bool {
-        let (queue, reverse_queue, window_bytes) = flow.get_path();
+        let (queue, reverse_queue, mut window_bytes) = flow.get_path();
+        if let Flow::Peer { receiver, .. } = flow {
+            window_bytes = *self
+                .peer_window_bytes
+                .get(&receiver)
+                .unwrap_or(&window_bytes);
+        }
         let state = self.flows.entry(flow).or_default();
         let Some((unsent_bytes, _)) = state
             .unsent

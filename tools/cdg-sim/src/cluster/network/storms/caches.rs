@@ -240,6 +240,29 @@ fn replicas_store_transcripts_from_a_follower_during_the_uploads() {
 }
 
 #[test]
+fn follower_that_replicates_slowly_does_not_supply_the_caches() {
+    let storm = OVERLAPPING_STORM;
+    for follower_index in 0..2 {
+        let outcome = run_faulty_storm(storm, CACHE_COUNT, scale_window, 300, |cluster| {
+            let host = find_host(cluster);
+            let mut followers = cluster.list_nodes();
+            followers.retain(|&node| node != host);
+            let bandwidth = cluster.environment.network.bandwidth.as_mut().unwrap();
+            (bandwidth.peer_window_bytes).insert(followers[follower_index], 256 << 10);
+        });
+        println!("{outcome:?}");
+        assert!(
+            outcome.ready_ms < outcome.acknowledged_ms + 300,
+            "{outcome:?}"
+        );
+        assert!(
+            outcome.host_downloaded_bytes < outcome.uploaded_bytes / 10,
+            "{outcome:?}"
+        );
+    }
+}
+
+#[test]
 fn host_replaces_a_failed_follower_as_the_source_of_the_caches() {
     let storm = Storm {
         replica_count: 40,
