@@ -248,6 +248,7 @@ impl DownloadContext<'_> {
                 download.credit.get_sent_bytes(),
                 reference.id,
                 location,
+                stream,
             ));
         }
         self.outbox.send_frame(

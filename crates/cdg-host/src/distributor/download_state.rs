@@ -42,9 +42,9 @@ pub(super) struct ReadResult {
 pub(super) struct BlockFetch {
     pub cache: CacheIdentity,
     /// The blocks that the client may ask for, each with the credit that confirms it.
-    pub unconfirmed: VecDeque<(u64, BlockId, BlockLocation)>,
-    /// Those that it has asked for.
-    pub requested: VecDeque<(BlockId, BlockLocation)>,
+    pub unconfirmed: VecDeque<(u64, BlockId, BlockLocation, Stream)>,
+    /// Those that it has asked for, with those of the transcript stream last.
+    pub requested: VecDeque<(BlockId, BlockLocation, Stream)>,
 }
 
 /// The node that serves one session's large downloads.
@@ -180,7 +180,7 @@ impl Download {
         Some(redaction.map_or(next, |&offset| (Stream::Redactions, offset)))
     }
 
-    pub fn get_requested_block(&self) -> Option<(BlockId, BlockLocation)> {
+    pub fn get_requested_block(&self) -> Option<(BlockId, BlockLocation, Stream)> {
         self.blocks.as_ref()?.requested.front().copied()
     }
 

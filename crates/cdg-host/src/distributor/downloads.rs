@@ -160,9 +160,15 @@ impl Distributor {
         let blocks =
             (self.downloads.get_mut(&connection)).and_then(|download| download.blocks.as_mut());
         let queue_block = |blocks: &mut Box<BlockFetch>| {
-            let index = blocks.unconfirmed.iter().position(|block| block.1 == id)?;
-            let (_, id, location) = blocks.unconfirmed.remove(index)?;
-            blocks.requested.push_back((id, location));
+            // A requested entry may repeat a block of the transcript stream.
+            let index = (0..blocks.unconfirmed.len())
+                .filter(|&index| blocks.unconfirmed[index].1 == id)
+                .min_by_key(|&index| blocks.unconfirmed[index].3 == Stream::Transcripts)?;
+            let (_, id, location, stream) = blocks.unconfirmed.remove(index)?;
+            let index = (blocks.requested).partition_point(|(.., other)| {
+                stream == Stream::Transcripts || *other != Stream::Transcripts
+            });
+            blocks.requested.insert(index, (id, location, stream));
             Some(())
         };
         blocks.and_then(queue_block).ok_or_else(|| {

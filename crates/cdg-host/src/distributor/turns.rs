@@ -103,13 +103,15 @@ impl DownloadContext<'_> {
             true => 0,
             false => self.thread.get_unscanned_end(),
         };
-        while let Some((id, location)) = self.download.get_requested_block() {
+        while let Some((id, location, stream)) = self.download.get_requested_block() {
             if location.offset < unscanned_end {
                 return ScheduleOutcome::Withheld;
             }
             // The download may wait for this block in any queue, and other caches wait for it too.
             if priority == Priority::Small || *sent_bytes >= TURN_BYTES {
-                return ScheduleOutcome::Requeue(Priority::Files, 0);
+                // It goes before direct downloads, and after the files and messages of caches.
+                let offset = u64::from(stream == Stream::Transcripts);
+                return ScheduleOutcome::Requeue(Priority::Files, offset);
             }
             match self.send_requested_block(id, location) {
                 Ok(Some(byte_count)) => *sent_bytes += byte_count,
@@ -140,7 +142,8 @@ impl DownloadContext<'_> {
                 return ScheduleOutcome::Delegate(stream);
             }
             if needed_priority > priority || *sent_bytes >= TURN_BYTES {
-                return ScheduleOutcome::Requeue(needed_priority, offset);
+                let is_urgent = self.download.blocks.is_some() && stream != Stream::Transcripts;
+                return ScheduleOutcome::Requeue(needed_priority, offset * u64::from(!is_urgent));
             }
             match self.send_next_frame(stream, &entry) {
                 Ok(byte_count) => *sent_bytes += byte_count,

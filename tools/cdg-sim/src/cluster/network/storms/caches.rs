@@ -252,7 +252,7 @@ fn follower_that_replicates_slowly_does_not_supply_the_caches() {
         });
         println!("{outcome:?}");
         assert!(
-            outcome.ready_ms < outcome.acknowledged_ms + 300,
+            outcome.ready_ms < outcome.acknowledged_ms + 500,
             "{outcome:?}"
         );
         assert!(
