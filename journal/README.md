@@ -29,6 +29,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [What reading all files costs a replica](replica-read-cost.md)
 - [A storm replica's page faults and stalls](replica-page-faults.md)
 - [The kernel time of replicas and caches](replica-kernel-time.md)
+- [From the last files part to ready](storm-read.md)
 - [Reading a snapshot without loading it](reading-snapshots.md)
 - [The cost of each short run](short-runs.md)
 - [When snapshots are written](snapshot-scheduling.md)

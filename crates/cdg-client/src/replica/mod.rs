@@ -104,10 +104,6 @@ impl Replica {
         if self.get_head_view_status().unconfirmed_file_count > 0 {
             return self.confirm_next_file_view();
         }
-        // Temporary: measures the preparation alone.
-        if std::env::var_os("CDG_EXPERIMENT_PREPARE").is_some_and(|value| value == "0") {
-            return Ok(false);
-        }
         Ok(self.document.prepare_merges()?)
     }
 

@@ -289,10 +289,7 @@ impl<S: Source> Document<S> {
             // Without a view, the merge needs the memory that earlier files would take.
             return Ok(self.prepare_tree()
                 || match self.is_head_view_expected() {
-                    true => {
-                        std::env::var_os("CDG_EXPERIMENT_PREPARE").is_some_and(|value| value == "2")
-                            && self.prepare_earlier_files()?
-                    }
+                    true => self.prepare_earlier_files()?,
                     false => self.resolve_next_file(),
                 });
         }

@@ -133,7 +133,7 @@ fn the_state_hash_reads_the_transcript_in_one_pass() {
 }
 
 #[test]
-fn preparing_a_download_leaves_only_the_earlier_chunk_for_the_read() {
+fn preparing_a_download_of_most_files_leaves_no_chunk_for_the_read() {
     let (mut fixture, mut expected) = (Fixture::new(), Vec::new());
     for indexes in [0..500, 500..2000] {
         let paths = Vec::from_iter(indexes.map(|index| format!("{index:04}")));
@@ -162,7 +162,7 @@ fn preparing_a_download_leaves_only_the_earlier_chunk_for_the_read() {
     document.get_source_mut().read_count = 0;
     let texts = document.map_files(&head, |reader| reader.read_text());
     assert!(texts.unwrap() == expected);
-    assert_eq!(document.get_source().read_count, 1);
+    assert_eq!(document.get_source().read_count, 0);
 }
 
 #[test]
