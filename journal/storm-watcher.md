@@ -17,8 +17,8 @@ CPU milliseconds until `cdg blame` has ended, from one `perf` run each. Parts be
 
 | Part | Before | After | Change |
 | --- | --- | --- | --- |
-| Listing the conflicts of 200 files | 1,640 | 0 | Moved behind the files and the commands |
-| Indexing the external IDs of all transcripts | 1,490 | 0 | The same. The snapshot pass needs that index anyway |
+| Listing the conflicts of 200 files | 1,640 | 0 | Moved behind the files' event |
+| Indexing the external IDs of all transcripts | 1,490 | 0 | Moved 2 s behind it. The snapshot pass needs that index anyway |
 | Reading the chunk of each new fork and merge | 870 | 0 | Removed |
 | Creating and renaming files | 1,200, and 460 of the method's own | 510 | One hash instead of two, one lookup of a free name instead of four, fewer wakeups of the reader below |
 | The inotify reader | Not recorded; 240 midway | 90 | Reads every 2 ms in a burst, and does not normalize temporary names |
@@ -28,23 +28,33 @@ CPU milliseconds until `cdg blame` has ended, from one `perf` run each. Parts be
 | The scan that reads the written files | 180 | 190 | |
 | `cdg blame` | 1,340 | 240 | Loads those snapshots |
 
+Whole runs, alternating, without the same day's changes of the engine and the allocator. Times are seconds, and all runs wrote the same files.
+
+| Build | Watcher's CPU time until `updated` | That of `cdg blame` | Time until `updated` | Peak MiB |
+| --- | --- | --- | --- | --- |
+| b3e5ee14 | 8.3, 8.6, 8.1 | 1.5, 1.5, 1.4 | 13.5, 8.9, 8.6 | 451 to 478 |
+| Before | 9.6, 7.9, 10.2 | 1.4, 1.4, 1.1 | 10.8, 8.4, 10.6 | 461 to 475 |
+| After | 4.9, 4.5, 5.7 | 0.26, 0.35, 0.48 | 4.7, 4.3, 5.3 | 402 to 418 |
+
+The changes were built in two groups, so each one's gain is its row of the profile, and not a run of its own.
+
 ## Decisions
 
 **Conflicts after the files.** A checkout already listed them last, but under the record lease and before the watcher's event. Conflicts are derived from
-the deltas, so nothing is stored that a crash could lose, and `cdg status` computes them by itself. Only the `conflicted` event waits, for 2 s, and only
-after 10,000 new deltas. It is computed for the version that the disk then shows, without a lease.
+the deltas, so nothing is stored that a crash could lose, and `cdg status` computes them by itself. After 10,000 new deltas, the watcher releases the lease
+and reports the files first.
 
 | Option | Result |
 | --- | --- |
-| List them at once, without the lease | Not built. With one core for each replica, the 1.6 s compete with the next command |
 | On a thread of low priority | Not built. The document has one owner, so a starved thread would stop the recording |
 | In the pass that reads the files | Not built. It would delay the files, and no merge is repeated: the 200 files come from their snapshots |
-| 2 s later | Chosen |
+| 2 s later, because the 1.6 s would compete with the next command for one core | Built, and measured above (7d4532a0). Removed when the engine's check had fallen to 0.1 s (2ee0a955) |
+| At once after the event, without the lease | Chosen |
 
 **The index of external IDs.** A directory without git looks up the messages that say which ignored files git tracks, after each checkout. The first lookup
 decodes every transcript. Those messages decide whether an edit is private, so they cannot simply wait. They only set a file's exemption from the ignore
 rules, though. So the watcher postpones the lookup only if no recorded file is exempt or ignored, which takes 30 ms to check. A rule that the user adds
-within those 2 s leaves an edit unrecorded and listed, which is the safe side. A directory with such a file still pays for the index before its event.
+within the 2 s leaves an edit unrecorded and listed, which is the safe side. A directory with such a file still pays for the index before its event.
 
 **Markers.** A checkout warns about a hold that was accepted and dropped concurrently, and read every new marker to find one. The index says whether the
 thread has any closed hold. With one, the markers are read in the order of their chunks, which took 285 ms instead of 870. The first attempt asked only for
@@ -69,4 +79,4 @@ together with the change of the markers. The overlap itself needs an idle disk t
 ## What stands in the way
 
 The watcher's own merge takes 1.3 s, which the library leaves to head views until it is ready. Files cost 0.8 s of CPU time and two `syncfs`, each of which also waits for the
-other replicas of the machine.
+other replicas of the machine. The watcher gets no heap prefault, because only the mergers, which it does not ask, know a storm's size.

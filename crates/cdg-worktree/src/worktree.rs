@@ -143,7 +143,7 @@ impl Worktree {
     }
 
     /// Also refreshes the document, because the state may name deltas that another process stored.
-    pub(crate) fn load_state_and_deltas(&mut self) -> Result<RecorderState> {
+    fn load_state_and_deltas(&mut self) -> Result<RecorderState> {
         let state = self.load_state()?;
         self.replica.refresh()?;
         Ok(state)

@@ -29,16 +29,9 @@ const GIT_TIMEOUT: Duration = Duration::from_secs(30);
 const RESCAN_INTERVAL: Duration = Duration::from_secs(10);
 /// The time between full scans, as a multiple of their duration. Hooks wait while one runs.
 const FULL_SCAN_INTERVAL_FACTOR: u32 = 500;
-/// The commands that follow the checkout of a large download get this long before the watcher lists its
-/// conflicts and indexes its messages. See `journal/storm-watcher.md`.
+/// The commands that follow the checkout of a large download get this long before the watcher indexes its
+/// messages and merges other files. See `journal/storm-watcher.md`.
 const FOLLOW_UP_DELAY: Duration = Duration::from_secs(2);
-
-/// What the checkouts since a large download have left for later.
-struct FollowUp {
-    due_time: Instant,
-    /// The updated files whose conflicts are not reported yet.
-    unchecked_paths: BTreeSet<String>,
-}
 
 pub struct DirectoryWatcher {
     worktree: Worktree,
@@ -58,7 +51,8 @@ pub struct DirectoryWatcher {
     download: DownloadTracker,
     /// The store's delta count at the last checkout, whatever its result.
     last_checkout_delta_count: u64,
-    follow_up: Option<FollowUp>,
+    /// When the work that the checkout of a large download has left is due.
+    follow_up_time: Option<Instant>,
     blocked_files: Vec<BlockedFile>,
     holds: Vec<HoldStatus>,
     quarantined_paths: Vec<String>,
@@ -106,7 +100,7 @@ impl DirectoryWatcher {
             removals: RemovalTracker::default(),
             checked_out_delta_count: None,
             download: DownloadTracker::default(),
-            follow_up: None,
+            follow_up_time: None,
             blocked_files: Vec::new(),
             holds: Vec::new(),
             quarantined_paths: Vec::new(),
@@ -134,7 +128,7 @@ impl DirectoryWatcher {
         self.has_merges_to_prepare
     }
 
-    /// Returns whether the store has changed, or conflicts remain to be reported.
+    /// Returns whether the store has changed, or a checkout has left work.
     pub fn run_tick(&mut self, driver: Option<&SyncDriver>, report: Reporter<'_>) -> bool {
         self.has_merges_to_prepare = false;
         if Instant::now() < self.retry_time || !self.get_layout().get_root().exists() {
@@ -148,7 +142,7 @@ impl DirectoryWatcher {
             if !self.download.is_pending() {
                 self.check_out_head(report)?;
             }
-            self.run_follow_up(report)?;
+            self.run_follow_up()?;
             self.announce_directory(driver)
         });
         if self.failure.check_result(result, report).is_none() {
@@ -163,11 +157,11 @@ impl DirectoryWatcher {
         if self.download.is_pending() {
             // The checkout reports an error of the store.
             self.has_merges_to_prepare = self.prepare_merges().unwrap_or(false);
-        } else if self.follow_up.is_none() {
+        } else if self.follow_up_time.is_none() {
             let idle_time = self.active_time.elapsed();
             (self.maintenance).run_due_work(&mut self.worktree.replica, driver, idle_time);
         }
-        is_active || self.follow_up.is_some()
+        is_active || self.follow_up_time.is_some()
     }
 
     /// Prepares the merges of a download for up to one tick. Returns whether work remains.
@@ -181,22 +175,11 @@ impl DirectoryWatcher {
         Ok(false)
     }
 
-    fn run_follow_up(&mut self, report: Reporter<'_>) -> Result<()> {
-        let is_due = |follow_up: &mut FollowUp| Instant::now() >= follow_up.due_time;
-        let Some(follow_up) = self.follow_up.take_if(is_due) else {
+    fn run_follow_up(&mut self) -> Result<()> {
+        if (self.follow_up_time.take_if(|time| Instant::now() >= *time)).is_none() {
             return Ok(());
-        };
-        self.checked_out_delta_count = None;
-        // The head may be ahead of the disk.
-        let version = self.worktree.load_state_and_deltas()?.base;
-        let version = self.worktree.add_own_holds(&version)?;
-        let document = self.worktree.get_document();
-        let paths = document
-            .list_conflicted_paths(&version, |path| follow_up.unchecked_paths.contains(path))?;
-        let paths = Vec::from_iter(paths.iter().map(ToString::to_string));
-        if !paths.is_empty() {
-            report(WatchEvent::Conflicted(self.get_layout(), &paths));
         }
+        self.checked_out_delta_count = None;
         // The next checkout would otherwise do this while it holds the lease.
         if self.get_layout().open_repository().is_none() {
             index_tracked_path_messages(self.worktree.get_document())?;
@@ -332,7 +315,7 @@ impl DirectoryWatcher {
         let is_large =
             stored_count >= self.last_checkout_delta_count + MIN_LARGE_DOWNLOAD_DELTA_COUNT;
         let mut recorder = self.worktree.open_recorder()?;
-        let result = match is_large || self.follow_up.is_some() {
+        let mut result = match is_large || self.follow_up_time.is_some() {
             true => recorder.check_out_files()?,
             false => recorder.check_out_head(false)?,
         };
@@ -342,13 +325,7 @@ impl DirectoryWatcher {
         if is_large {
             // Each command would otherwise index and merge the download again. A failure costs only that.
             self.worktree.replica.save_loaded_snapshots().ok();
-            self.follow_up.get_or_insert(FollowUp {
-                due_time: Instant::now() + FOLLOW_UP_DELAY,
-                unchecked_paths: BTreeSet::new(),
-            });
-        }
-        if let (Some(follow_up), Some(_)) = (&mut self.follow_up, &result.unchecked_target) {
-            (follow_up.unchecked_paths).extend(result.updated_paths.iter().cloned());
+            (self.follow_up_time).get_or_insert(Instant::now() + FOLLOW_UP_DELAY);
         }
         let layout = self.worktree.get_layout();
         if self
@@ -361,6 +338,14 @@ impl DirectoryWatcher {
         if !result.updated_paths.is_empty() {
             report(WatchEvent::Updated(layout, &result.updated_paths));
         }
+        if let Some(target) = &result.unchecked_target {
+            let version = self.worktree.add_own_holds(target)?;
+            let selected = BTreeSet::from_iter(result.updated_paths.iter().map(String::as_str));
+            let paths = (self.worktree.get_document())
+                .list_conflicted_paths(&version, |path| selected.contains(path))?;
+            result.conflicted_paths = paths.iter().map(ToString::to_string).collect();
+        }
+        let layout = self.worktree.get_layout();
         if !result.conflicted_paths.is_empty() {
             report(WatchEvent::Conflicted(layout, &result.conflicted_paths));
         }
