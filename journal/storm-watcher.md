@@ -78,5 +78,15 @@ together with the change of the markers. The overlap itself needs an idle disk t
 
 ## What stands in the way
 
-The watcher's own merge takes 1.3 s, which the library leaves to head views until it is ready. Files cost 0.8 s of CPU time and two `syncfs`, each of which also waits for the
+**The target of 8 s is missed.** One run each on 41 machines, in seconds. The second build also has the same day's other changes, and no LTO.
+
+| Build | Rejoined: half; 90%; 99% | A watcher's CPU time, median; p99 | `cdg blame`, median |
+| --- | --- | --- | --- |
+| Before | 19.1; 24.6; 28.6 | 12.5; 16.1 | 1.7 |
+| ececfa47 | 9.6; 12.5; 19.0 | 6.6; 10.5 | 0.6 |
+
+The files parts are stored at 2.7 s, and cores are then busy until the end. On the profiled machine the kernel takes 54% of the watchers' main threads, and the
+first access to pages a fifth. Why the last 5% of the replicas need 6 s more than the others was not examined.
+
+On one machine, the watcher's own merge takes 1.3 s, which the library leaves to head views until it is ready. Files cost 0.8 s of CPU time and two `syncfs`, each of which also waits for the
 other replicas of the machine. The watcher gets no heap prefault, because only the mergers, which it does not ask, know a storm's size.
