@@ -2,15 +2,11 @@
 
 The guest's agent proposes `rm -r legacy`, and the user denies it, so no hook follows. The user then
 runs a git command that removes legacy/old.py. With --control, the denied call names another path.
-
-failed: the call ends with a failure. skipped: it succeeds, but a condition skips its `rm`.
 """
 
 # /// cases
 # squash = { duration_s = 4 }
 # restore = { duration_s = 4 }
-# "squash failed" = { duration_s = 4 }
-# "squash skipped" = { duration_s = 4 }
 # ///
 
 import sys
@@ -29,13 +25,8 @@ def compute_results():
     sync_directories(guest, owner)
     guest.send_hook("UserPromptSubmit", prompt="Clean up")
     tool_input = {"command": "rm -r build" if IS_CONTROL else "rm -r legacy"}
-    if "skipped" in sys.argv:
-        tool_input["command"] = f"test -e x && {tool_input['command']}; {COMMANDS['squash']}"
-    call = {"tool_name": "Bash", "tool_use_id": "call-1", "tool_input": tool_input}
-    guest.send_hook("PreToolUse", **call)
+    guest.send_hook("PreToolUse", tool_name="Bash", tool_use_id="call-1", tool_input=tool_input)
     guest.run_shell(COMMANDS[sys.argv[1]])
-    if sys.argv[2:3] in (["failed"], ["skipped"]):
-        guest.send_hook("PostToolUseFailure" if "failed" in sys.argv else "PostToolUse", **call)
     guest.send_hook("UserPromptSubmit", prompt="Run the tests")
     guest.send_hook("Stop")
     sync_directories(guest, owner)

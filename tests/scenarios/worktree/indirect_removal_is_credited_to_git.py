@@ -8,7 +8,7 @@ With --control, the unmerged branch removes another file.
 # /// cases
 # script = { duration_s = 2, failure = 'got .0, None.' }
 # wildcard = { duration_s = 2, failure = 'got .0, None.' }
-# committed = { duration_s = 2 }
+# committed = { duration_s = 2, failure = 'got .0, None.' }
 # person = { duration_s = 4, failure = 'expected None; got .old = 1' }
 # ///
 

@@ -5,15 +5,14 @@ file. With --control, the unmerged branch removes another file.
 """
 
 # /// cases
-# git_rm = { duration_s = 2 }
-# rm = { duration_s = 2 }
-# "git_rm watcher" = { duration_s = 3 }
+# git_rm = { duration_s = 2, failure = 'got status 0, old.py is missing' }
+# rm = { duration_s = 2, failure = 'got status 0, old.py is missing' }
 # ///
 
 import sys
 
 from support.case import IS_CONTROL, run_check
-from support.directories import THREAD, create_repository, start_cluster
+from support.directories import THREAD, create_repository
 
 COMMANDS = {"git_rm": "git rm -q old.py", "rm": "rm old.py; git status"}
 
@@ -24,9 +23,6 @@ def check_revert():
         f"git switch -qc cleanup; git rm -q {'other.py' if IS_CONTROL else 'old.py'}; "
         f"git commit -qm cleanup; git switch -q -; cdg init --thread {THREAD}"
     )
-    if "watcher" in sys.argv:
-        start_cluster()
-        checkout.start_watcher()
 
     def run_calls():
         checkout.run_edit_call("app.py", "compute(5)", "inlined(5)")

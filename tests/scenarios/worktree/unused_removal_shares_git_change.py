@@ -6,9 +6,9 @@ pushd: it runs in another directory. With --control, it names another path.
 """
 
 # /// cases
-# skipped = { duration_s = 4, failure = 'got None' }
-# leftover = { duration_s = 4, failure = 'got None' }
-# pushd = { duration_s = 4, failure = 'got None' }
+# skipped = { duration_s = 4 }
+# leftover = { duration_s = 4 }
+# pushd = { duration_s = 4 }
 # ///
 
 import sys
@@ -36,9 +36,7 @@ def compute_results():
     if "leftover" in sys.argv:
         guest.write_file("legacy/old.pyc", "output\n")
     sync_directories(guest, owner)
-    guest.run_prompt(
-        "Try the cleanup branch", lambda: guest.run_shell_call(COMMANDS[sys.argv[1]])
-    )
+    guest.run_prompt("Try the cleanup branch", lambda: guest.run_shell_call(COMMANDS[sys.argv[1]]))
     sync_directories(guest, owner)
     return "old = 1\n", owner.read_file("legacy/old.py")
 

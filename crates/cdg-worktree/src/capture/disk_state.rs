@@ -55,8 +55,6 @@ pub struct DiskState {
     pub deferred_removals: Vec<String>,
     /// Files and directories whose text stays out of the thread, and that may have changed.
     pub ignored_paths: Vec<String>,
-    /// The absent files and directories that the call which has just succeeded passes to `rm` or `git rm`.
-    pub(super) stated_removals: BTreeSet<String>,
     pub(super) admission: AdmissionUpdate,
     /// The state before the scan. `None` if it is unchanged, or the scan did not cover every changed file.
     pub(super) ignored_inventory: Option<IgnoredInventory>,

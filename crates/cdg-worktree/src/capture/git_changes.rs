@@ -11,7 +11,7 @@ use super::index_editor::IndexEditor;
 use crate::admission::scan_time::ScanTime;
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::index::IndexEntry;
-use crate::disk::{list_ancestors, split_path};
+use crate::disk::split_path;
 use crate::error::Result;
 use crate::git::{
     DETACHED_HEAD, DiskFile, GitBaseline, GitBlob, GitLabels, GitSnapshot, Movement, MovementKind,
@@ -115,11 +115,6 @@ impl GitChange {
         }
         Ok(())
     }
-}
-
-/// Returns whether `paths` has `path`, or a directory that contains it.
-fn contains_path(paths: &BTreeSet<String>, path: &str) -> bool {
-    (list_ancestors(path).chain([path])).any(|prefix| paths.contains(prefix))
 }
 
 impl Capture {
@@ -271,16 +266,7 @@ impl Capture {
         }
         let staged_blobs = (self.load_staged_blobs()?.into_iter())
             .filter_map(|(path, blob)| Some((repository.strip_prefix(&path)?.to_owned(), blob)));
-        let is_stated =
-            |path: &str| contains_path(&state.stated_removals, &repository.add_prefix(path));
-        (repository.label_paths(
-            [old, new],
-            &staged_blobs.collect(),
-            &writes,
-            &files,
-            is_stated,
-        ))
-        .map(Some)
+        (repository.label_paths([old, new], &staged_blobs.collect(), &writes, &files)).map(Some)
     }
 
     /// Returns whether `state` has a removal, and git has run in `repository` since the previous scan.
@@ -303,9 +289,7 @@ impl Capture {
         ) else {
             return Ok(None);
         };
-        let removals = (state.changes.iter()).filter(|change| {
-            change.content.is_none() && !contains_path(&state.stated_removals, &change.path)
-        });
+        let removals = (state.changes.iter()).filter(|change| change.content.is_none());
         let entries = repository
             .list_index_entries(&removals.map(|change| change.path.as_str()).collect())?;
         let paths = BTreeSet::from_iter(entries.into_iter().map(|entry| entry.path));

@@ -160,20 +160,10 @@ impl Capture {
             event.deferred_changes = self.read_deferred_changes(&state);
             return self.save_disk_state(state, Some(|| database.append_event(id, event, text)));
         };
-        let (mut state, call_key) = (
+        let (state, call_key) = (
             self.scan_disk(&scope, Some(&call.list_written_paths()))?,
             event.format_call_key(call),
         );
-        let is_absent = |path: &&String| {
-            (self.layout.get_root().join(path).symlink_metadata())
-                .is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound)
-        };
-        state.stated_removals = call
-            .removed_paths
-            .iter()
-            .filter(is_absent)
-            .cloned()
-            .collect();
         event.is_unscanned = (state.unsettled_paths.difference(&state.deferred_paths))
             .any(|path| call.paths.contains(path) || mentions_name(text, split_path(path).1));
         event.deferred_changes = self.read_deferred_changes(&state);

@@ -260,14 +260,12 @@ impl Repository {
     }
 
     /// Labels those of `files` that git has written. `staged_blobs` are those of `previous`.
-    /// `is_stated_removal` accepts the paths that a tool call has removed, which no unmerged commit explains.
     pub(crate) fn label_paths(
         &self,
         [previous, current]: [&GitSnapshot; 2],
         staged_blobs: &PathBlobs,
         writes: &GitWrites,
         files: &BTreeMap<&str, DiskFile>,
-        is_stated_removal: impl Fn(&str) -> bool,
     ) -> Result<GitLabels> {
         let paths = BTreeSet::from_iter(files.keys().copied());
         let head_blobs = self.list_commit_blobs(current.head.as_deref(), &paths)?;
@@ -313,7 +311,7 @@ impl Repository {
         let histories = self.read_path_histories([previous, current], writes, &evidence)?;
         let blobs = PathBlobs::from_iter(evidence.iter().filter_map(|(&path, evidence)| {
             let history = &histories[path];
-            if history.has_unmerged_removal && evidence.is_removal() && !is_stated_removal(path) {
+            if history.has_unmerged_removal && evidence.is_removal() {
                 return Some((path.to_owned(), None));
             }
             let label = evidence.select_label(|blob| match writes.is_committed(path, Some(blob)) {

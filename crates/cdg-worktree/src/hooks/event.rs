@@ -118,10 +118,6 @@ pub struct ToolCall {
     pub effect: ToolEffect,
     /// The files that the call is known to write.
     pub paths: Vec<String>,
-    /// The files and directories, other than the root, that its command passes to `rm` or `git rm`.
-    /// Only the closing hook of a successful call has them, because an open call may never run.
-    #[serde(skip)]
-    pub removed_paths: Vec<String>,
     pub edits: Vec<StatedEdit>,
     /// The subagent that the call started or resumed, or its run of a workflow.
     pub spawned_subagent: Option<String>,

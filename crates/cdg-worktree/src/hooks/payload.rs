@@ -17,7 +17,7 @@ use super::event::{
 };
 use super::foreign_payloads::{Fields, convert_payload, has_own_names, has_own_transcript};
 use super::masking::mask_credentials;
-use super::shell_commands::{is_read_only, leaves_written_files, list_removal_operands};
+use super::shell_commands::{is_read_only, leaves_written_files};
 use super::shell_paths::{
     expand_path, find_command_directory, is_special_path, list_directories, list_path_candidates,
 };
@@ -454,20 +454,6 @@ impl Payload {
         let mut call = ToolCall {
             is_read_only: command.is_some_and(is_read_only),
             leaves_written_files: command.is_some_and(leaves_written_files),
-            removed_paths: (command.into_iter())
-                .filter(|_| self.hook_event_name == "PostToolUse" && task.is_none())
-                .flat_map(list_removal_operands)
-                // `rm` removes a symlink, not its target.
-                .filter_map(|path| {
-                    let directory = convert_path(path.parent()?.to_str()?)?;
-                    Some(
-                        Path::new(&directory)
-                            .join(path.file_name()?)
-                            .to_str()?
-                            .to_owned(),
-                    )
-                })
-                .collect(),
             command_line_count: command.map(tools::count_formatted_lines),
             id: normalize_id(&self.tool_use_id).unwrap_or_else(|| compute_digest(&text)),
             outer_call: normalize_id(&self.parent_tool_use_id).filter(|_| name == "apply_patch"),

@@ -1,7 +1,5 @@
 //! What the text of a shell command proves about its effects. Syntax that is not understood proves nothing.
 
-use std::path::PathBuf;
-
 use super::sed_scripts::is_plain_sed_command;
 
 /// The programs that write no file without a redirection, whatever their options.
@@ -182,34 +180,6 @@ pub fn list_command_names(command: &str) -> Vec<&str> {
         .collect()
 }
 
-/// Lists the operands of each `rm` and `git rm` in `command`, relative to the directory in which it starts.
-/// A command with `||` has none, because its success does not show which part has run.
-pub fn list_removal_operands(command: &str) -> Vec<PathBuf> {
-    if command.contains("||") {
-        return Vec::new();
-    }
-    let (mut directory, mut paths) = (PathBuf::new(), Vec::new());
-    for words in parse_script(command).unwrap_or_default().commands {
-        let words = shlex::split(&words.join(" ")).unwrap_or_default();
-        let operands = match &Vec::from_iter(words.iter().map(String::as_str))[..] {
-            ["cd", target] => {
-                directory.push(target);
-                continue;
-            }
-            ["rm", operands @ ..] | ["git", "rm", operands @ ..]
-                if !(operands.iter())
-                    .any(|word| ["--cached", "--dry-run", "-n"].contains(word)) =>
-            {
-                operands.to_vec()
-            }
-            _ => continue,
-        };
-        let names = operands.into_iter().filter(|word| !word.starts_with('-'));
-        paths.extend(names.map(|name| directory.join(name)));
-    }
-    paths
-}
-
 /// Returns whether `command` cannot write a file.
 pub fn is_read_only(command: &str) -> bool {
     parse_script(command)
@@ -228,20 +198,6 @@ pub fn leaves_written_files(command: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_operands_of_removals_are_listed() {
-        for (command, expected) in [
-            ("rm -f a 'b c'; git status d", &["a", "b c"][..]),
-            ("cd src && git rm -q a", &["src/a"]),
-            ("git rm --cached a; git checkout other -- b; echo rm c", &[]),
-            ("git merge --squash other || rm a", &[]),
-            ("git rm -n a", &[]),
-        ] {
-            let expected = Vec::from_iter(expected.iter().map(PathBuf::from));
-            assert_eq!(list_removal_operands(command), expected, "{command}");
-        }
-    }
 
     #[test]
     fn only_understood_commands_have_known_effects() {

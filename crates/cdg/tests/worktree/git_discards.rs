@@ -317,8 +317,7 @@ fn a_committed_removal_is_labelled_if_an_unmerged_commit_has_it() {
     let cases = [
         "git cherry-pick -n origin/removal; git commit -qm x",
         "git merge -q --squash origin/removal; git commit -qm x",
-        // An agent's call that names the file would prove that the removal is its own.
-        "git rm -q notes.t?t; git commit -qm x",
+        "git rm -q notes.txt; git commit -qm x",
     ];
     check_commands(GUEST_COMMITS, &cases.map(|command| (command, Departure)));
 }
