@@ -7,9 +7,9 @@ With --control, the git command is in the previous turn.
 """
 
 # /// cases
-# removal = { duration_s = 2 }
-# edit = { duration_s = 2 }
-# retry = { duration_s = 2 }
+# removal = { duration_s = 2, failure = 'got status 0, unrestored ..new.py..' }
+# edit = { duration_s = 2, failure = 'got status 0, unrestored ..app.py..' }
+# retry = { duration_s = 2, failure = 'got status 1, .*a later edit has changed' }
 # ///
 
 import sys

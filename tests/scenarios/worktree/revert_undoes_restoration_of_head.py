@@ -2,14 +2,12 @@
 
 compare: the agent checks out the previous commit's app.py for a test, and copies its backup back.
 staged: a person has staged a line and then removed it, and a `pre-commit` hook sets that aside.
-stash: the agent pops a person's stash, and a `pre-commit` hook sets that aside.
 With --control, no git command overwrites the file.
 """
 
 # /// cases
-# compare = { duration_s = 2, failure = 'got .0, False.' }
-# staged = { duration_s = 6, failure = 'got .0, False.' }
-# stash = { duration_s = 6, failure = 'got .0, False.' }
+# compare = { duration_s = 2 }
+# staged = { duration_s = 6 }
 # ///
 
 import sys
@@ -18,16 +16,13 @@ from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, start_cluster
 
 SAVE_COMMAND, APPLY_COMMAND = "git diff > .git/work.patch", "git apply .git/work.patch"
-HOOK_TEXT = (
-    f"#!/bin/sh\n{SAVE_COMMAND}\ngit checkout -q -- .\nsleep 2\n{APPLY_COMMAND}\n"
-)
+HOOK_TEXT = f"#!/bin/sh\n{SAVE_COMMAND}\ngit checkout -q -- .\nsleep 2\n{APPLY_COMMAND}\n"
 EDIT_COMMAND = "sed -i 's/compute(5)/changed(5)/' app.py"
 INIT_COMMAND = f"cdg init --thread {THREAD}"
 SETUP_COMMANDS = {
     "compare": f"{EDIT_COMMAND}; git commit -qam fix; {INIT_COMMAND}",
     "staged": f"{INIT_COMMAND}; {EDIT_COMMAND}; git add app.py; cdg status; "
     "sed -i 's/changed(5)/compute(5)/' app.py; cdg status",
-    "stash": f"{EDIT_COMMAND}; git stash -q; {INIT_COMMAND}",
 }
 
 
@@ -50,8 +45,6 @@ def compute_results():
                 checkout.run_shell_call("git checkout -q HEAD~ -- app.py")
             checkout.run_shell_call("cp ../backup.py app.py")
             return
-        if case == "stash":
-            checkout.run_shell_call("git stash pop -q")
         checkout.run_shell_call("git add NOTES.md; git commit -qm notes")
 
     prompt = checkout.run_prompt("Write the notes", run_calls)

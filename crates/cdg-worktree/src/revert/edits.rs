@@ -14,19 +14,13 @@ use super::unrecorded_writes::add_unrecorded_writes;
 use super::{FileEdit, MessageEdits, is_identical, read_file};
 use crate::error::Result;
 use crate::git_records::IMPORT_AUTHOR;
-use crate::layout::Layout;
 use crate::record::REPLACEMENT_ACTOR_TAG;
 
 impl MessageEdits {
     /// Reads the edits that `version` has of the message that caused the delta `id`, also those that git
     /// has brought from another branch. The files that git wrote meanwhile are not its work.
-    pub fn read(
-        document: &mut Document,
-        layout: &Layout,
-        version: &[DeltaId],
-        id: DeltaId,
-    ) -> Result<Self> {
-        let (mut result, edits) = Self::read_all_branches(document, layout, id)?;
+    pub fn read(document: &mut Document, version: &[DeltaId], id: DeltaId) -> Result<Self> {
+        let (mut result, edits) = Self::read_all_branches(document, id)?;
         result.add_edits(document, version, edits)?;
         Ok(result)
     }
@@ -64,21 +58,13 @@ impl MessageEdits {
     /// Returns the message that caused `id` without edits, and its edits on all branches, oldest first.
     pub(super) fn read_all_branches(
         document: &mut Document,
-        layout: &Layout,
         id: DeltaId,
     ) -> Result<(Self, Vec<FileEdit>)> {
         let (mut result, mut edits) = (Self::create_empty(document, id)?, Vec::new());
         let (frontier, message) = (document.get_graph().get_frontier(), result.message);
         for change in document.list_message_edit_versions(&frontier, message)? {
             let mut files = read_change(document, &change.from, change.to[0], change.certainty)?;
-            remove_restorations(
-                document,
-                layout,
-                message,
-                &mut edits,
-                &mut files,
-                &mut result.warnings,
-            )?;
+            remove_restorations(document, message, &mut files, &mut result.warnings)?;
             edits.append(&mut files);
         }
         add_unrecorded_writes(document, message, &edits, &mut result.warnings)?;

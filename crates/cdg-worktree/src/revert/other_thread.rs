@@ -42,7 +42,7 @@ impl MessageEdits {
         id: DeltaId,
         worktree: &mut Worktree,
     ) -> Result<Self> {
-        let (mut result, edits) = Self::read_all_branches(document, worktree.get_layout(), id)?;
+        let (mut result, edits) = Self::read_all_branches(document, id)?;
         let mut files = BTreeMap::<FileId, EditedFile>::new();
         for edit in edits.iter().rev() {
             let file = files.entry(edit.file).or_default();

@@ -57,21 +57,25 @@ pub fn run_revert(arguments: RevertArguments) -> Result<ExitCode> {
         PathFilter::new(&worktree, &arguments.paths)?,
         worktree.get_worktree_version()?,
     );
-    let layout = worktree.get_layout().clone();
     let edits = match worktree.get_document().get_graph().contains(id) {
         _ if arguments.save => {
             MessageEdits::read_replacement(worktree.get_document(), &version, id)?.with_context(
                 || format!("{id} is no save on this branch that has replaced content"),
             )?
         }
-        true => MessageEdits::read(worktree.get_document(), &layout, &version, id)?,
-        false => read_other_thread(Some(&layout), id, arguments.thread.as_deref(), |document| {
-            Ok(MessageEdits::read_other_thread(
-                document,
-                id,
-                &mut worktree,
-            )?)
-        })?,
+        true => MessageEdits::read(worktree.get_document(), &version, id)?,
+        false => read_other_thread(
+            Some(&worktree.get_layout().clone()),
+            id,
+            arguments.thread.as_deref(),
+            |document| {
+                Ok(MessageEdits::read_other_thread(
+                    document,
+                    id,
+                    &mut worktree,
+                )?)
+            },
+        )?,
     };
     let MessageEdits {
         message, thread, ..
