@@ -22,6 +22,8 @@ The deltas and the disks are equal in both histories.
 - **One erased text is found by causality.** Two erased characters belong together if they were adjacent in the first version that had
   both. The earlier code took one range for one text, so it missed typed secrets. Counting all characters of a redaction would
   quarantine an intact secret because its second copy was deleted.
+- **A directory protects the edits of its user, and all that it has written.** An agent's name is the same for every user, so the
+  actor's tag and the list of recorded deltas decide. Comparing only authors [overwrote agents' values](bugs/redaction_overwrites_agents_replacement.md).
 - **A deletion that the search saw does not count.** If the redaction names a visible character that was inserted after the deletion, the
   search has judged that version.
 - **A save is masked only while its quarantined lines are intact.** The older alignment in `redactions/file.rs` looks for tokens, so it

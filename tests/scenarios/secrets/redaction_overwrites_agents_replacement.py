@@ -6,9 +6,9 @@ other: the second replacement is an agent's edit call. With --control, a person 
 """
 
 # /// cases
-# edit = { duration_s = 4, failure = 'got .*\*R0tAtEd_pW55\*' }
-# shell = { duration_s = 4, failure = 'got .*\*R0tAtEd_pW55\*' }
-# other = { duration_s = 4, failure = 'got .*\*pool\*prod' }
+# edit = { duration_s = 4 }
+# shell = { duration_s = 4 }
+# other = { duration_s = 4 }
 # ///
 
 import sys

@@ -4,7 +4,7 @@ The agent replaces the password of a committed URL. With --control, a person rep
 """
 
 # /// cases
-# default = { duration_s = 4, failure = 'got .*\*R0tAtEd_pW55\*' }
+# default = { duration_s = 4 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison
@@ -17,9 +17,7 @@ URL = f"postgres://app:{PASSWORD}@db1.internal.example/shop"
 def compute_results():
     owner, guest = create_shared_checkouts({"settings.py": f'DATABASE_URL = "{URL}"\n'})
     edit = guest.replace_text if IS_CONTROL else guest.run_edit_call
-    guest.run_prompt(
-        "Rotate the password", lambda: edit("settings.py", PASSWORD, "R0tAtEd_pW55")
-    )
+    guest.run_prompt("Rotate the password", lambda: edit("settings.py", PASSWORD, "R0tAtEd_pW55"))
     expected = guest.read_file("settings.py")
     owner.run_cdg("redact", "--text", URL, check=False)
     guest.run_cdg("sync", check=False)

@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cdg_client::{Batch, Document, Store, Transaction};
-use cdg_core::FileWrites;
+use cdg_core::{FileWrites, has_actor_tag};
 use cdg_delta::{FileId, Run};
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
@@ -199,6 +199,18 @@ impl Recorder<'_> {
             paths.entry(path).or_default().push(convert_delta(delta));
         }
         Ok(paths)
+    }
+
+    /// Returns whether this directory has written `delta`, for any author.
+    pub(super) fn has_written_delta(&self, delta: DeltaId) -> Result<bool> {
+        if (self.state.actor_tag).is_some_and(|tag| has_actor_tag(delta.actor, tag)) {
+            return Ok(true);
+        }
+        // Pruning the store changes the tag, and keeps the lists.
+        let (store, layout) = (self.replica.get_store(), self.capture.get_layout());
+        let lists = DeltaLists::new(store, layout, &self.state);
+        let sequences = lists.load_sequences(ListKind::Recorded, delta.actor)?;
+        Ok((sequences.iter()).any(|range| range.contains(&delta.sequence)))
     }
 
     /// Lists the paths at which the directory's base has a requested or received change.

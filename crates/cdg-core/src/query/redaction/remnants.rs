@@ -27,8 +27,8 @@ pub struct Remnant {
     pub ranges: Vec<Range<u32>>,
     /// Whether they are so few that a search would have kept them unreported.
     pub is_short: bool,
-    /// The author and the branch of each such edit.
-    pub editors: BTreeSet<(Arc<str>, Arc<str>)>,
+    /// The author, the branch and the delta of each such edit.
+    pub editors: BTreeSet<(Arc<str>, Arc<str>, DeltaId)>,
 }
 
 /// Characters that are adjacent in the weave, and have one inserting delta.
@@ -198,7 +198,7 @@ impl<S: Source> Document<S> {
             let mut editors = BTreeSet::new();
             for deleter in deleters {
                 let header = self.get_run_structure(deleter)?;
-                editors.insert((header.author, header.branch));
+                editors.insert((header.author, header.branch, deleter));
             }
             let erased_count = text.0.iter().map(|piece| piece.indexes.len()).sum();
             let visible_count = visible_ranges.iter().map(Range::len).sum::<usize>();

@@ -109,7 +109,7 @@ fn mask_ranges(content: &FileContent, mut text: Vec<char>, ranges: &[Range<usize
     encode_text(content, &text)
 }
 
-/// A recorded file, with its remnants of one author's edits.
+/// A recorded file, with the remnants of the user's edits and of all edits in this directory.
 struct RecordedFile {
     content: FileContent,
     remnants: Vec<Remnant>,
@@ -164,8 +164,14 @@ impl Recorder<'_> {
             return Ok(None);
         };
         let mut remnants = self.replica.get_document().list_remnants(version, path)?;
-        remnants
-            .retain(|remnant| (remnant.editors.iter()).any(|(author, _)| **author == *self.author));
+        for remnant in &mut remnants {
+            for (author, branch, delta) in std::mem::take(&mut remnant.editors) {
+                if *author == *self.author || self.has_written_delta(delta)? {
+                    remnant.editors.insert((author, branch, delta));
+                }
+            }
+        }
+        remnants.retain(|remnant| !remnant.editors.is_empty());
         Ok(Some(RecordedFile { content, remnants }))
     }
 
@@ -271,8 +277,8 @@ impl Recorder<'_> {
             let is_writable = !self.state.branches.is_deferred()
                 && self.state.get_shown_version(path) == self.state.base;
             let is_repairable = |remnant: &Remnant| {
-                let editor = (self.author.into(), branch.as_str().into());
-                is_writable && remnant.is_short && remnant.editors.contains(&editor)
+                let is_on_branch = (remnant.editors.iter()).any(|(_, name, _)| **name == *branch);
+                is_writable && remnant.is_short && is_on_branch
             };
             let (short, other) = (
                 file.select_remnants(is_repairable),
