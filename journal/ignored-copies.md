@@ -43,8 +43,21 @@ of the sources, adds 11 short files with the header, and removes the outputs. Th
 
 The idle cost is one `lstat` for each sketched file, which finds a write in place.
 
+## A save after the last scan
+
+The filter describes the file at the last scan. A copy of a template that then [got a password and was moved](bugs/filled_template_leaves_ignored_directory.md)
+was cleared and uploaded. It leaves the same evidence as a new source file with an output's license header. So a suspect with any unrecorded text now stays
+listed, unless a recorded file of its name was removed. That gives up the gain in the first row of the results, which was not measured again.
+
+| Option | Result |
+| --- | --- |
+| Undo the whole comparison | Rejected. It lists the same source files, and reopens two leaks. |
+| Clear a suspect that any removed recorded file explains | Not built. It uploads the password if the same command removes the template. |
+| As that, if the suspect also has recorded text that the filter lacks | Not built. It should record most renamed sources, but uploads the password if the same save resets a value to the template's. |
+
 ## What remains
 
+- A file that gets a password and the name of a recorded template [is uploaded](bugs/filled_namesake_leaves_ignored_directory.md) if that template is removed before the same scan.
 - A file that is under 1 s old still counts only by its name. A [generator's staged file](bugs/staged_file_hides_generated_files.md) and a new private file
   leave the same evidence, if each is copied out and removed. Excusing a file whose inode is found elsewhere was rejected: an editor's backup keeps the inode of the original.
 - A secret of under 8 bytes in otherwise recorded text is missed if the same save edits the bytes beside it.

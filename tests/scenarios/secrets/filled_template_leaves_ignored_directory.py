@@ -6,8 +6,8 @@ With --control, a scan runs between them.
 """
 
 # /// cases
-# filled = { duration_s = 4, failure = 'got ..config/live.ini..' }
-# rotated = { duration_s = 4, failure = 'got ..config/live.ini..' }
+# filled = { duration_s = 4 }
+# rotated = { duration_s = 4 }
 # ///
 
 import sys
@@ -21,9 +21,7 @@ from support.directories import (
     start_cluster,
 )
 
-TEMPLATE = (
-    "".join(f"option_{index} = {index * 7919}\n" for index in range(20)) + "password = "
-)
+TEMPLATE = "".join(f"option_{index} = {index * 7919}\n" for index in range(20)) + "password = "
 
 
 def compute_results():
@@ -38,15 +36,11 @@ def compute_results():
     old_password = "Zr8Kd2Lq0Vn5" if "rotated" in sys.argv else ""
     checkout.write_file("private/app.ini", f"{TEMPLATE}{old_password}\n")
     checkout.run_shell("sleep 2; cdg sync")
-    checkout.run_shell(
-        f"sed -i 's/^password = .*/password = {SECRET}/' private/app.ini"
-    )
+    checkout.run_shell(f"sed -i 's/^password = .*/password = {SECRET}/' private/app.ini")
     if IS_CONTROL:
         checkout.run_shell("cdg sync")
     checkout.run_shell("mv private/app.ini config/live.ini; cdg sync")
-    return [], [
-        path for path, text in read_cluster_files(cluster).items() if SECRET in text
-    ]
+    return [], [path for path, text in read_cluster_files(cluster).items() if SECRET in text]
 
 
 run_comparison(compute_results)

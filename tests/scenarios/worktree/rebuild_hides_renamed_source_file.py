@@ -9,11 +9,11 @@ The teammate must have the new file. With --control, dist/ stays.
 """
 
 # /// cases
-# rename = { duration_s = 6 }
-# uncommitted = { duration_s = 6 }
-# index = { duration_s = 6 }
-# header = { duration_s = 6 }
-# bundle = { duration_s = 7 }
+# rename = { duration_s = 6, failure = 'got ..$' }
+# uncommitted = { duration_s = 6, failure = 'got ..src/cart.js..$' }
+# index = { duration_s = 6, failure = 'got ..$' }
+# header = { duration_s = 6, failure = 'got ..src/cart.js..$' }
+# bundle = { duration_s = 7, failure = 'got ..src/cart.js..$' }
 # ///
 
 import sys

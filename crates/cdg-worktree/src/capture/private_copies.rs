@@ -3,6 +3,9 @@
 //! A new file is suspected if it has the name of a removed file, or resembles it. A build's output has
 //! the name and much of the text of its source, so what the thread already has is no evidence. The
 //! suspicion ends only if recorded files explain it, and the new file has no other text of the removed one.
+//!
+//! The removed file may have been saved after the last scan, so any unrecorded text may be its text. A
+//! suspect with such text is cleared only if a recorded file of its name has just been removed.
 
 use std::collections::HashSet;
 use std::io;
@@ -154,11 +157,17 @@ impl Capture {
         }
         // A store that cannot be read clears no file, and must not stop the scan.
         let public = (self.read_public_windows(scan, &suspects, &originals, &indexes)).ok();
+        let removed_names =
+            HashSet::<_>::from_iter(scan.list_removals().map(|(path, _)| split_path(path).1));
         for suspect in suspects {
+            let has_removed_namesake = removed_names.contains(split_path(suspect.path).1);
             let is_cleared = public.as_ref().is_some_and(|public| {
                 NewText::read(&root.join(suspect.path), public).is_ok_and(|text| {
                     let mut indexes = suspect.original_indexes.iter();
-                    !indexes.any(|&index| suspect.may_be(&text, public, index, &originals[index]))
+                    let is_public = text.unpublished_runs.as_ref().is_some_and(Vec::is_empty);
+                    (is_public || has_removed_namesake)
+                        && !indexes
+                            .any(|&index| suspect.may_be(&text, public, index, &originals[index]))
                 })
             });
             copy_paths.extend((!is_cleared).then_some(suspect.path));
