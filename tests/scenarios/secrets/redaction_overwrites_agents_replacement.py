@@ -1,6 +1,6 @@
 """A redaction must not overwrite a synced new value on the disk where an agent wrote it.
 
-One thread replaces the password of a committed URL, another its host, and the first redacts the URL.
+One thread replaces the password of a committed URL, another its host, and the first redacts it.
 edit: the first replacement is an agent's edit call. shell: it is an agent's `sed`.
 other: the second replacement is an agent's edit call. With --control, a person makes both.
 """

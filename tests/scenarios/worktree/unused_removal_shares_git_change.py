@@ -1,4 +1,4 @@
-"""A guest's git command must not remove the owner's file because an `rm` of its call names that path.
+"""A guest's git command must not remove the owner's file because its call has an `rm` of it.
 
 Git removes legacy/old.py, and the `rm` removes no recorded file.
 skipped: a condition skips the `rm`. leftover: it removes the ignored files that git has left.
