@@ -1,8 +1,8 @@
 """A deletion that a host of release 0.4 has acknowledged must survive a forced recovery.
 
 During a rolling upgrade, only the host runs 0.4, and node 3 is down. A thread is created and
-deleted, and both other nodes crash. The cluster is recovered from node 3 and an empty disk. Then the
-upgraded follower returns. With --control the host is upgraded too.
+deleted, and both other nodes crash. The cluster is recovered from node 3 and an empty disk. The
+upgraded follower then returns. With --control the host is upgraded too.
 """
 
 # /// cases
@@ -29,9 +29,7 @@ def compute_results():
         stop_nodes(cluster, node_id)
         cluster.start_nodes(node_id)
         cluster.require_health()
-    assert wait_until(lambda: cluster.get_status().get("balanced")), (
-        "the leaders are not balanced"
-    )
+    assert wait_until(lambda: cluster.get_status().get("balanced")), "the leaders are not balanced"
     cluster.kill_nodes(3)
     cluster.write_messages(THREAD, [PROMPT])
     host = cluster.get_status("--thread", THREAD)["host"]
@@ -45,9 +43,7 @@ def compute_results():
 
     cluster.start_nodes(2)
     cluster.require_health()
-    assert "saved a shard" in (cluster.directory / "2.log").read_text(), (
-        "nothing was displaced"
-    )
+    assert "saved a shard" in (cluster.directory / "2.log").read_text(), "nothing was displaced"
     texts = cluster.read_messages(THREAD)
     is_deleted = isinstance(texts, RpcError) and "deleted" in str(texts)
     return "deleted", "deleted" if is_deleted else texts

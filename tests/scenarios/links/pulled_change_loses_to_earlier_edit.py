@@ -1,6 +1,6 @@
-"""In a clone, the blame of a line must name its last change, also if the first thread has pulled it.
+"""In a clone, a line's blame must name its last change, also if the first thread has pulled it.
 
-The first thread adds a line, and a second changes it. The first pulls that commit, and edits another
+The first thread adds a line, and a second changes it. The first pulls that, and edits another
 line. The git server squashes the commits. With --control, the second thread makes the last edit.
 """
 
@@ -15,9 +15,7 @@ from support.directories import clone_repository, create_old_repository, start_c
 
 
 def record_edit(checkout, prompt, old_text, new_text):
-    checkout.run_prompt(
-        prompt, lambda: checkout.run_edit_call("app.py", old_text, new_text)
-    )
+    checkout.run_prompt(prompt, lambda: checkout.run_edit_call("app.py", old_text, new_text))
     checkout.run_shell("cdg sync; git commit -qam change; cdg sync")
     time.sleep(1.1)  # The index has times in seconds.
 

@@ -23,7 +23,8 @@ def compute_results():
     for thread in THREADS:
         cluster.write_messages(thread, ["hello"])
     for node in cluster.nodes.values():
-        options = "-f -qq -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_exit=50000"
+        options = "-f -qq -o /dev/null -e trace=fsync,fdatasync"
+        options += " -e inject=fsync,fdatasync:delay_exit=50000"
         subprocess.Popen(["strace", *options.split(), "-p", str(node.pid)])
     time.sleep(2)
     variables = {"CDG_SERVER": cluster.addresses[1]} if IS_CONTROL else {}

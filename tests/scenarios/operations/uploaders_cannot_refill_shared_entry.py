@@ -28,9 +28,7 @@ def compute_results():
     cluster.run_command("backup", ROOT / "backup")
     for index, user in enumerate(USERS, 1):
         with cluster.open_replica(THREAD, user, tokens[user]) as replica:
-            replica.call_method(
-                "append_message", role="user", text=generate_hex_text(30_000)
-            )
+            replica.call_method("append_message", role="user", text=generate_hex_text(30_000))
             replica.call_method("sync")
         assert len(cluster.read_messages(THREAD, "reader")) == index
         cluster = cluster.restore_backup(f"cluster-{index}", ROOT / "backup")
@@ -45,9 +43,7 @@ def compute_results():
     for user in USERS:
         print(user, str(cluster.read_messages(THREAD, user, tokens[user]))[:200])
     result = cluster.read_messages(THREAD)
-    return "2 messages", str(result) if isinstance(
-        result, RpcError
-    ) else f"{len(result)} messages"
+    return "2 messages", str(result) if isinstance(result, RpcError) else f"{len(result)} messages"
 
 
 run_comparison(compute_results)
