@@ -299,3 +299,10 @@ number of machines, so the cluster is that of the target. A temporary build logs
 
 The region for large buffers, the two prefaults, the preparation during the download and a follower as the caches' source all trade work or order in ways that one machine cannot show: there, first accesses
 to pages are cheap, and no link is full. What does each gain by itself on the 41 machines? Temporary switches turn them off one at a time.
+
+Their journal entries have the answers.
+
+## Question for release 0.5
+
+Does the storm meet its targets against release 0.4.0, with a new seed and verified state hashes, on each route, through `cdg watch` and under faults, and do other threads pay for it? The targets are
+defined on 41 machines. One more generates the other threads' traffic.
