@@ -45,6 +45,8 @@ pub(crate) enum Completion {
     Barrier { connection: ConnectionId, id: u64 },
     /// End the shard's oldest pending deletion of a thread, which request `id` has written.
     Deletion { connection: ConnectionId, id: u64 },
+    /// Continue request `id`, whose thread an earlier write has deleted. This write is empty.
+    RepeatedDeletion { connection: ConnectionId, id: u64 },
     /// End a write of the sweeper: the change of a policy by `request`, or the shard's oldest pending deletion.
     Retention {
         request: Option<(ConnectionId, u64)>,

@@ -4,7 +4,7 @@ Each fsync of the nodes takes 50 ms. The command knows all three nodes, and with
 """
 
 # /// cases
-# default = { duration_s = 20, failure = 'got .[0-9]+ events' }
+# default = { duration_s = 20 }
 # ///
 
 import subprocess

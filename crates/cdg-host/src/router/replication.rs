@@ -72,6 +72,7 @@ impl Host {
             if let Completion::Fingerprint { connection, id, .. }
             | Completion::Barrier { connection, id }
             | Completion::Deletion { connection, id }
+            | Completion::RepeatedDeletion { connection, id }
             | Completion::Retention {
                 request: Some((connection, id)),
                 ..
@@ -145,8 +146,11 @@ impl Host {
                         context.answer_request(connection, id, Ok(encode_answer(true)));
                     }
                 }
-                Completion::Deletion { connection, id } => {
-                    self.shard_host.commit_deletion(shard);
+                Completion::Deletion { connection, id }
+                | Completion::RepeatedDeletion { connection, id } => {
+                    if matches!(write.completion, Completion::Deletion { .. }) {
+                        self.shard_host.commit_deletion(shard);
+                    }
                     // Replicas store their commit index only with a later entry, and a displaced
                     // shard drops the deletions after that index.
                     let completion = Completion::Barrier { connection, id };

@@ -1,6 +1,7 @@
 //! Requests outside a session. The driver bounds how many of a connection's run at once.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use cdg_graph::ActorId;
 use cdg_wire::{
@@ -38,6 +39,8 @@ pub(super) enum RequestAction {
         name: ThreadName,
         first_actors: Vec<ActorId>,
         user: Arc<str>,
+        /// Whether another deletion of the thread is proposed or applied.
+        is_repeated: Arc<AtomicBool>,
     },
     WriteFingerprint {
         batch: WriteBatch,
@@ -152,6 +155,12 @@ impl Host {
             }
             _ => None,
         };
+        let is_repeated = match &request {
+            Request::DeleteThread { thread } | Request::ForceDeleteThread { thread } => {
+                Some(self.shard_host.watch_deletion(shard, thread))
+            }
+            _ => None,
+        };
         let context = &self.context;
         let identity = context.connections[&connection].identity.clone();
         let (cluster, unix_ms) = (context.get_cluster(), context.get_unix_ms());
@@ -184,6 +193,7 @@ impl Host {
                         thread,
                         identity.user.clone(),
                         may_be_absent,
+                        is_repeated.expect("each deletion request has a flag"),
                     )
                 }
                 Request::SetFingerprint {
@@ -271,7 +281,14 @@ impl Host {
                 name,
                 first_actors,
                 user,
+                is_repeated,
             }) => {
+                // A client resends a slow request. The answer must still follow the first deletion.
+                if is_repeated.load(Ordering::Relaxed) {
+                    let completion = Completion::RepeatedDeletion { connection, id };
+                    context.propose_batch(shard, WriteBatch::default(), completion);
+                    return;
+                }
                 if let Err(refusal) = self.blobs.check_running_erasures(&name) {
                     return context.answer_request(connection, id, Err(refusal));
                 }
@@ -311,9 +328,12 @@ fn prepare_deletion(
     name: ThreadName,
     user: Arc<str>,
     may_be_absent: bool,
+    is_repeated: Arc<AtomicBool>,
 ) -> Result<RequestAction, Refusal> {
+    let status = catalog::read_status(reader, shard, &name)?;
+    is_repeated.fetch_or(status == ThreadStatus::Deleted, Ordering::Relaxed);
     // A restored cluster may have lost the thread, which a replica would bring back.
-    let is_absent = catalog::read_status(reader, shard, &name)? == ThreadStatus::Absent;
+    let is_absent = status == ThreadStatus::Absent;
     if is_absent && cluster.timeline == 0 {
         return Err(Refusal::NotFound(format!("thread {name} does not exist")));
     } else if is_absent && !may_be_absent {
@@ -328,5 +348,6 @@ fn prepare_deletion(
         name,
         first_actors,
         user,
+        is_repeated,
     })
 }

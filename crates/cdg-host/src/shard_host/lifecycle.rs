@@ -1,5 +1,8 @@
 //! Loads a thread on first use or because it has unfinished background work, and unloads or deletes it.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use cdg_graph::ActorId;
 use cdg_wire::timeline::append_timeline;
 use cdg_wire::{MAX_ITEM_COUNT, Refusal, ShardId, ThreadName};
@@ -29,11 +32,7 @@ impl ShardHost {
         if let Some(id) = self.threads.find_id(shard, name) {
             return Ok(id);
         }
-        if self
-            .deleted_threads
-            .get(&shard)
-            .is_some_and(|names| names.contains(name))
-        {
+        if self.has_pending_deletion(shard, name) {
             return Err(Refusal::Retry {
                 delay_ms: 0,
                 reason: format!("the deletion of thread {name} is not committed yet"),
@@ -204,6 +203,21 @@ impl ShardHost {
         }
     }
 
+    /// Returns a flag that is set if a deletion of `name` is pending now, or is proposed later. A job
+    /// that starts now may read the shard before such a deletion is applied.
+    pub fn watch_deletion(&mut self, shard: ShardId, name: &ThreadName) -> Arc<AtomicBool> {
+        let flag = Arc::new(AtomicBool::new(self.has_pending_deletion(shard, name)));
+        self.deletion_flags
+            .retain(|(_, flag)| flag.strong_count() > 0);
+        self.deletion_flags
+            .push((name.clone(), Arc::downgrade(&flag)));
+        flag
+    }
+
+    fn has_pending_deletion(&self, shard: ShardId, name: &ThreadName) -> bool {
+        (self.deleted_threads.get(&shard)).is_some_and(|names| names.contains(name))
+    }
+
     /// Unloads the thread `name`, and returns the write that deletes it. The thread is not loaded
     /// again before [`Self::commit_deletion`].
     pub fn start_deletion(
@@ -219,6 +233,13 @@ impl ShardHost {
         let mut batch = WriteBatch::default();
         catalog::write_deletion(&mut batch, &name);
         write_first_actors(&mut batch, &name, first_actors);
+        let flags = self
+            .deletion_flags
+            .iter()
+            .filter(|(thread, _)| *thread == name);
+        for flag in flags.filter_map(|(_, flag)| flag.upgrade()) {
+            flag.store(true, Ordering::Relaxed);
+        }
         self.deleted_threads
             .entry(shard)
             .or_default()

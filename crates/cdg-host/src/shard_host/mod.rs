@@ -29,7 +29,8 @@ mod uploads;
 mod validations;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 
 use cdg_wire::{ShardId, ThreadName};
 use rustc_hash::FxHashMap;
@@ -63,6 +64,8 @@ pub(crate) struct ShardHost {
     sessions: FxHashMap<ConnectionId, Session>,
     /// The proposed deletions of each shard, in order. The applied state does not show them.
     deleted_threads: BTreeMap<ShardId, VecDeque<ThreadName>>,
+    /// The flags of [`Self::watch_deletion`], each with its thread.
+    deletion_flags: Vec<(ThreadName, Weak<AtomicBool>)>,
     /// For the shards that this node leads.
     lost_objects: BTreeMap<ShardId, LostObjects>,
     refill_parts: Arc<RefillParts>,

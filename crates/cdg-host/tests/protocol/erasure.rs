@@ -4,9 +4,10 @@ use cdg_delta::{Operation, Run, TextRange};
 use cdg_graph::DeltaId;
 use cdg_host::ScanState;
 use cdg_sync::{MemoryStore, SyncError};
-use cdg_wire::{MAX_ITEM_COUNT, Request, Response, ServerFrame, get_thread_shard};
+use cdg_wire::{ClientFrame, MAX_ITEM_COUNT, Request, Response, ServerFrame, get_thread_shard};
 
 use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World, parse_name};
+use crate::round_trips::has_stored_bytes;
 use crate::validation::upload_runs;
 use crate::writer::Writer;
 
@@ -204,6 +205,48 @@ fn deleted_thread_stays_deleted() {
     assert_eq!(list_thread_names(&mut world, ""), ["project/thread2"]);
     let reader = world.add_replica_with("project/thread2", WRITER_TOKEN, MemoryStore::default());
     assert_eq!(world.sync_replica(reader).unwrap().downloaded_count, 1);
+}
+
+#[test]
+fn repeated_deletion_is_answered_without_an_audit_event() {
+    for delay_ms in 0..40 {
+        let mut world = World::with_config(cdg_host::HostConfig {
+            get_unix_ms: Some(|| 1),
+            ..cdg_host::HostConfig::new_tiny(SHARD_COUNT)
+        });
+        let replica = world.add_replica();
+        world.save_run(replica, Writer::new(1).write_message("one"));
+        world.sync_replica(replica).unwrap();
+        let mut connections =
+            ["original:admin", "resender:admin"].map(|token| world.connect_raw(token));
+        world.job_duration_ms = 20;
+        for connection in &mut connections {
+            let request = Request::DeleteThread {
+                thread: parse_name(THREAD),
+            };
+            world.send_frame(connection, ClientFrame::Request { id: 1, request });
+            world.advance_time(delay_ms);
+        }
+        world.advance_time(200);
+        for connection in &mut connections {
+            let frames = world.receive_frames(connection);
+            assert!(
+                matches!(
+                    frames[..],
+                    [ServerFrame::Response {
+                        id: 1,
+                        result: Ok(Response::Done)
+                    }]
+                ),
+                "{frames:?}"
+            );
+        }
+        let users = [b"original", b"resender"].into_iter();
+        let event_count = users
+            .filter(|user| has_stored_bytes(&mut world, *user))
+            .count();
+        assert_eq!(event_count, 1, "delay_ms is {delay_ms}");
+    }
 }
 
 #[test]

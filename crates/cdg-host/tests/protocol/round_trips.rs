@@ -152,7 +152,7 @@ fn fetch_from_an_unreachable_follower_takes_the_route_of_its_session() {
     world.assert_convergence();
 }
 
-fn has_stored_bytes(world: &mut World, bytes: &[u8]) -> bool {
+pub fn has_stored_bytes(world: &mut World, bytes: &[u8]) -> bool {
     let (shards, mut is_found) = (&mut world.nodes[world.leader].shards, false);
     for shard in 0..SHARD_COUNT {
         let mut search_value = |_: &[u8], value: Bytes| {
