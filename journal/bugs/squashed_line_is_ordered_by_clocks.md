@@ -7,5 +7,5 @@
 - Symptom: `cdg blame FILE:LINE` names the first thread's prompt as the line's last change.
 - Cause: Since blame [follows imported text](../imported-lines.md), the characters of both threads are found at one commit, so the commits' order no longer separates them. Blame then compared times in seconds, and within a second the causal depths of two different threads. The test failed only on a machine that ran both edits in one second.
 - Elsewhere: In a thread, the listing of a whole file orders the text from git by the same times and depths (`TracedSpan::foreign_order`), as in 0.4. Read, not run.
-- Fix: A link counts the imports through which it was found. Within a commit, a link with fewer imports is later.
+- Fix: Within a commit, an import and an edit are ordered by their depths in the importing thread. The first fix counted imports, which [misplaced a pull](pulled_change_loses_to_earlier_edit.md).
 - Test: the scenario, which sets the later clocks back

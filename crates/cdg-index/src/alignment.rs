@@ -608,7 +608,7 @@ impl Alignment<'_> {
             delta: insertion.delta,
             depth: insertion.depth,
             time_ms: insertion.time_s * 1000,
-            import_count: 0,
+            imports: Vec::new(),
             cause,
         })
     }

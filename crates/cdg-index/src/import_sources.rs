@@ -23,6 +23,8 @@ const MAX_CACHED_BYTES: usize = 64 << 20;
 struct SourceFile {
     text: String,
     content_hash: u64,
+    /// The causal depth of the last delta of that write.
+    depth: u64,
     /// The start of each line, in Unicode scalar values and in bytes.
     line_starts: Vec<(u64, usize)>,
     /// Sorted by their first characters.
@@ -61,6 +63,7 @@ impl SourceFile {
         });
         Ok(Some(Self {
             content_hash: hash_content(&text),
+            depth: document.get_graph().get_depth(delta).map_or(0, u64::from),
             line_starts: line_starts.collect(),
             text,
             spans,
@@ -82,6 +85,7 @@ impl SourceFile {
             content_hash: self.content_hash,
             index,
             fingerprint: compute_fingerprint(text),
+            depth: self.depth,
         };
         let column = (offset - line_offset) as usize;
         Some((line, compute_weight(text.chars().take(column))))

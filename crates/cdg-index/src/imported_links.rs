@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cdg_delta::Certainty;
 
 use crate::record::{ImportedLine, LineRecord, MAX_QUERY_LINE_COUNT, MIN_RUN_WEIGHT};
-use crate::{CharacterLink, FileRecord, IMPORT_AUTHOR, Query};
+use crate::{CharacterLink, FileRecord, IMPORT_AUTHOR, Query, ThreadDepth};
 
 /// A character that git wrote into `thread`, in the line that had it then.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +43,11 @@ impl ImportedCharacter {
     /// Returns the [`crate::compute_fingerprint`] of its line.
     pub fn get_fingerprint(&self) -> u64 {
         self.line.fingerprint
+    }
+
+    /// Returns the importing thread, and the depth of the import there.
+    pub fn get_import(&self) -> ThreadDepth {
+        (self.thread.clone(), self.line.depth)
     }
 
     /// Searches for the threads that wrote the lines of `characters` until `time_s`.
@@ -97,12 +102,12 @@ impl ImportedCharacter {
 
     /// Returns the edits in `files` that wrote the character until `time_s`, and the character in the
     /// imports of the threads that did not write it. No commit confirms a link, so none is exact.
-    /// Each link gets `import_count` as its [`CharacterLink::import_count`].
+    /// Each link gets `imports` as its [`CharacterLink::imports`].
     pub fn link_to_files(
         &self,
         files: &[Arc<FileRecord>],
         time_s: u64,
-        import_count: usize,
+        imports: &[ThreadDepth],
     ) -> (Vec<CharacterLink>, Vec<Self>) {
         let (mut links, mut earlier) = (Vec::new(), Vec::new());
         for (file, line) in self.list_sources(files) {
@@ -128,7 +133,7 @@ impl ImportedCharacter {
                         delta: insertion.delta,
                         depth: insertion.depth,
                         time_ms: insertion.time_s * 1000,
-                        import_count,
+                        imports: imports.to_vec(),
                         cause,
                     });
                 }

@@ -26,7 +26,7 @@ mod words;
 mod worker;
 
 pub use alignment::{Alignment, CommitFile, LineLinks, ShorteningLink};
-pub use character_link::{CharacterLink, deduplicate_links};
+pub use character_link::{CharacterLink, ThreadDepth, deduplicate_links};
 pub use download::{SYNC_TIMEOUT, download_thread};
 pub use extraction::IMPORT_AUTHOR;
 pub use imported_links::ImportedCharacter;

@@ -72,6 +72,8 @@ pub(crate) struct ImportedLine {
     pub content_hash: u64,
     pub index: usize,
     pub fingerprint: u64,
+    /// The causal depth of the last delta of that write, in the importing thread.
+    pub depth: u64,
 }
 
 /// Consecutive characters of a line that git wrote into `source`. Positions count only characters

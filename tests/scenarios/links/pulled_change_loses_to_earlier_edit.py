@@ -2,12 +2,15 @@
 
 The first thread adds a line, and a second changes it. The first pulls that, and edits another
 line. The git server squashes the commits. With --control, the second thread makes the last edit.
+With `same_line`, the last edit changes the pulled line, so it is that line's last change.
 """
 
 # /// cases
-# default = { duration_s = 6, failure = "got 'Add the retry'" }
+# default = { duration_s = 6 }
+# same_line = { duration_s = 6 }
 # ///
 
+import sys
 import time
 
 from support.case import IS_CONTROL, run_comparison, wait_until
@@ -32,7 +35,9 @@ def compute_results():
     record_edit(second, "Rename the function", "send(", "post(")
     last = second if IS_CONTROL else first
     last.run_shell(f"git pull -q --ff-only {second.root}; cdg sync")
-    record_edit(last, "Change the input", "compute(3)", "compute(333)")
+    is_same_line = "same_line" in sys.argv
+    texts = ("attempt_count", "10") if is_same_line else ("compute(3)", "compute(333)")
+    record_edit(last, "Change the input", *texts)
     clone = clone_repository(server, "squash")
     clone.run_shell(
         f"git fetch -q {last.root}; git merge -q --squash FETCH_HEAD; git commit -qm squash"
@@ -44,7 +49,8 @@ def compute_results():
 
     assert wait_until(is_indexed, 60, 0.5), "the threads are not indexed"
     messages = clone.run_json("blame", "--project", "shop", "app.py:21")["messages"]
-    return "Rename the function", messages[-1]["text"] if messages else None
+    expected = "Change the input" if is_same_line else "Rename the function"
+    return expected, messages[-1]["text"] if messages else None
 
 
 run_comparison(compute_results)

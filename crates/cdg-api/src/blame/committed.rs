@@ -1,6 +1,6 @@
 //! Blame of committed text: in a git clone without a thread, and behind a thread's import.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
@@ -232,17 +232,13 @@ fn find_last_finding(
                 .into_iter()
                 .chain(deletion)
                 .map(move |(finding, is_deletion)| {
-                    let time = (finding.links.first())
-                        .map(|link| (Reverse(link.import_count), link.time_ms, link.depth));
-                    let order = (
+                    let rank = (
                         !character.is_whitespace(),
                         finding.commit_rank,
-                        time,
-                        !is_deletion,
-                        finding.is_adjacent,
+                        !finding.links.is_empty(),
                     );
                     (
-                        Reverse(order),
+                        rank,
                         LastFinding {
                             index,
                             finding,
@@ -251,7 +247,15 @@ fn find_last_finding(
                     )
                 })
         });
-    let last = changes.min_by_key(|(order, _)| *order);
+    // The order is descending, because `min_by` returns the first of equal changes.
+    let last = changes.min_by(|(right_rank, right), (left_rank, left)| {
+        let links = left.finding.links.first().zip(right.finding.links.first());
+        let [left_key, right_key] =
+            [left, right].map(|change| (!change.is_deletion, change.finding.is_adjacent));
+        (left_rank.cmp(right_rank))
+            .then_with(|| links.map_or(Ordering::Equal, |(left, right)| left.compare_order(right)))
+            .then(left_key.cmp(&right_key))
+    });
     last.expect("the range has a character").1
 }
 

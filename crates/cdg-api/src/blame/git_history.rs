@@ -596,30 +596,38 @@ impl HistoryTracer {
                 .enumerate()
             {
                 if links[&line].columns[column].is_empty() {
-                    pending.extend(sources.into_iter().map(|source| ((line, column), source)));
+                    pending.extend(
+                        sources
+                            .into_iter()
+                            .map(|source| ((line, column), source, Vec::new())),
+                    );
                 }
             }
         }
         let old_fingerprints = LazyCell::new(|| {
             BTreeSet::from_iter(old_lines.iter().copied().map(compute_fingerprint))
         });
-        let (mut visited, mut import_count) = (BTreeSet::new(), 0);
+        let mut visited = BTreeSet::new();
         while !pending.is_empty() {
-            import_count += 1;
-            pending.retain(|entry| {
-                !old_fingerprints.contains(&entry.1.get_fingerprint())
-                    && visited.insert(entry.clone())
+            pending.retain(|(position, source, _)| {
+                !old_fingerprints.contains(&source.get_fingerprint())
+                    && visited.insert((*position, source.clone()))
             });
-            let (sources, mut files) = (pending.iter().map(|(_, source)| source), Vec::new());
+            let (sources, mut files) = (pending.iter().map(|(_, source, _)| source), Vec::new());
             for query in ImportedCharacter::create_queries(sources, &self.project, time_s) {
                 files.extend(self.run_query(&query)?.files.into_iter().map(Arc::new));
             }
-            for ((line, column), source) in std::mem::take(&mut pending) {
-                let (found, earlier) = source.link_to_files(&files, time_s, import_count);
+            for ((line, column), source, mut imports) in std::mem::take(&mut pending) {
+                imports.push(source.get_import());
+                let (found, earlier) = source.link_to_files(&files, time_s, &imports);
                 let own = &mut links.get_mut(&line).expect("it was selected").columns[column];
                 own.extend(found);
                 deduplicate_links(own);
-                pending.extend(earlier.into_iter().map(|source| ((line, column), source)));
+                pending.extend(
+                    earlier
+                        .into_iter()
+                        .map(|source| ((line, column), source, imports.clone())),
+                );
             }
         }
         Ok(())
