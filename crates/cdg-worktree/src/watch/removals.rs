@@ -113,9 +113,34 @@ impl RemovalTracker {
     }
 
     fn has_remover(&self, root: &Path, scan: &DiskState) -> bool {
+        // Deferred removals keep their index entries, so such a scan cannot tell whether `root` is empty.
+        let may_be_emptied = scan.is_root_emptied() || !scan.deferred_removals.is_empty();
         list_directory_readers(root).iter().any(|reader| {
             !self.unrelated_process_ids.contains(&reader.process_id)
-                && (scan.is_root_emptied() || may_be_removing(reader))
+                && (may_be_emptied || may_be_removing(reader))
         })
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::fs::File;
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn deferred_removals_wait_for_a_reader_that_has_become_idle_since_the_scan() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path().canonicalize().unwrap();
+        let listing = File::open(&root).unwrap();
+        let mut reader = (Command::new("sleep").arg("600").stdin(listing).spawn()).unwrap();
+        std::thread::sleep(Duration::from_millis(READER_IDLE_MS + 100));
+        let mut scan = DiskState::default();
+        scan.deferred_removals.push("tax.py".to_owned());
+        let has_remover = RemovalTracker::default().has_remover(&root, &scan);
+        reader.kill().unwrap();
+        reader.wait().unwrap();
+        assert!(has_remover);
     }
 }
