@@ -342,10 +342,9 @@ fn busy_host_batches_the_references_of_each_session() {
         run_storm(storm, 0, |_| {}),
     );
     println!("{cached:?}; direct {direct:?}");
-    // The host and the caches' source share the writes of the cached storm.
-    let direct_count = direct.write_counts.values().sum();
+    let count_writes = |outcome: &Outcome| outcome.write_counts.values().sum::<u64>();
     assert!(
-        (cached.write_counts.values()).all(|&count| count < direct_count),
+        count_writes(&cached) < count_writes(&direct),
         "{cached:?}; direct {direct:?}"
     );
 }
