@@ -306,3 +306,72 @@ Their journal entries have the answers.
 
 Does the storm meet its targets against release 0.4.0, with a new seed and verified state hashes, on each route, through `cdg watch` and under faults, and do other threads pay for it? The targets are
 defined on 41 machines. One more generates the other threads' traffic.
+
+dad3c6b9, seed 7202, raw TCP of 1,031, 1,098 and 1,015 MB/s, every state hash verified. [performance.md](../docs/performance.md#reconnect-storm) has the comparison and the variants. The cached runs:
+
+| | Host 1 | Host 2 | Host 2, an extra run | Host 3 |
+| --- | --- | --- | --- | --- |
+| **Rejoin, p99;** release 0.4.0 | **4.2;** 6.5 | **3.6;** 4.5 | **3.7** | **4.6;** 4.2 |
+| Limit: two copies at the host's raw rate (0.35), then the slowest machine's disk probe | 1.7 | 1.5 | 2.1 | 1.4 |
+| Acknowledged: half; 90%; last | 1.7; 2.7; 2.8 | 0.8; 1.4; 1.7 | 1.1; 1.6; 1.8 | 1.9; 3.1; 3.2 |
+| Files parts stored | 3.0; 3.1; 3.5 | 1.9; 2.1; 2.6 | 2.1; 2.4; 2.9 | 3.3; 3.4; 3.8 |
+| Ready | 3.7; 3.9; 4.2 | 2.5; 3.1; 3.6 | 2.9; 3.4; 3.8 | 4.1; 4.3; 4.7 |
+| Rejoined | 3.7; 3.9; 4.2 | 2.5; 3.1; 3.8 | 3.0; 3.5; 3.8 | 4.1; 4.3; 4.7 |
+| Long tail of rejoin | 0.3 | 0.7 | 0.3 | 0.4 |
+| From acknowledged to rejoined, p99; release 0.4.0 | 1.4; 3.7 | 2.1; 3.0 | 2.0 | 1.4; 2.7 |
+| One message request: typical; slowest 1% | 0.01; 0.04 | 0.01; 0.13 | 0.01; 0.12 | 0.01; 0.02 |
+| *Replicas until 90% had rejoined, % of samples* | | | | |
+| Computing or waiting for a core; on disk | 59; 4 | 67; 4 | 68; 3 | 52; 5 |
+| Waiting for the acknowledgement; files parts; transcripts | 14; 17; 0 | 4; 6; 0 | 4; 10; 1 | 19; 18; 0 |
+| Their machines: % of cores in user; kernel code | 30; 30 | 37; 29 | 34; 31 | 27; 25 |
+| A replica's CPU time, median; release 0.4.0 | 2.0; 2.1 | 1.8; 2.1 | 1.9 | 2.0; 2.1 |
+| % of cores that the hypervisor took: the host; the last machine | 15; 22 | 3; 38 | 0; 27 | 40; 34 |
+
+**Transcripts no longer take any time of their own:** the median replica has them when it is ready, where it waited 0.7 to 1.1 s. That is most of the gain. The acknowledgements are no faster.
+The third pair is a loss, with a starved host in one run and not in the other. The uploads of host 1 were slow in both releases.
+
+Six more runs are void. In five, the scripts around the benchmark failed: a port was still in use, or the machines missed or disagreed on a fixed start time. In the sixth, a power loss with release 0.4.0, the machine
+that had just missed a start time did not report within 110 s. It was replaced without a diagnosis. So the first direct pair, and the second pair with a power loss, are 20 to 30 minutes apart,
+and no run of release 0.4.0 with caches beside other threads is valid.
+
+### Each change's own gain
+
+Single runs differ by about 0.5 s, so most of these are measured on one machine, and several only by their share of a profile.
+
+| Change | Gain | Entry |
+| --- | --- | --- |
+| A follower supplies the caches during the uploads | Median rejoin 3.9 to 3.7 and 3.9 to 3.5 s in two pairs, with no gain at p99. Both used a lagging follower; the final choice of the follower was not measured alone | [storm-overlap.md](storm-overlap.md) |
+| Followers send files parts during the uploads, without caches | Ready 9.8 to 9.1 s, one run | The same |
+| The heap prefault | Median ready 4.0 to 3.7 s, with the earlier allocator. It stays | [replica-kernel-time.md](replica-kernel-time.md) |
+| One region for large buffers | 30 MiB, and no time | The same |
+| Preparing the history's small files in idle time | 0.14 s after the last files part, for 18 MiB | [storm-read.md](storm-read.md) |
+| Listing conflicted paths stops early | 1.45 s of a watcher's CPU time | [storm-conflicts-and-layers.md](storm-conflicts-and-layers.md) |
+| The watcher's checkout | About 1.7 s less CPU time, and 1.1 s in `cdg blame`. Indexing its messages, 1.5 s more, now follows the files and is not removed | [storm-watcher.md](storm-watcher.md) |
+
+### Costs
+
+Three alternating runs on an idle 32-core machine, release 0.4.0 against dad3c6b9.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| Nodes' CPU time for a fleet upload at 104,000 a second, µs, in two sets | 113, 112, 113; 118, 117, 117 | 105, 113, 112; 117, 117, 118 |
+| Its acknowledgement p99, ms | 23, 34, 32; 24, 22, 23 | 49, 24, 33; 22, 25, 25 |
+| Merging 2M deltas on one thread; on 32, ms | 104, 115, 103; 48, 53, 53 | 110, 99, 100; 52, 46, 50 |
+| Edit hook, ms | 12.6, 13.6, 13.5 | 13.6, 11.7, 13.8 |
+| `cdg show` of 5 MB, ms | 93, 90, 96 | 104, 104, 109 |
+| `cdg status` after a line of 5 MB, ms | 502, 504, 492 | 556, 505, 537 |
+
+The last two are slower in every run, for a reason that was not found. In the storm, the merge that confirms a head view ends at 7.6 to 8.7 s instead of 5.6 to 8.4, because it now waits for the other replicas.
+Unequal backlogs gain only at the median: 3.7 s against 4.6, and 7.0 against 6.8 at p99, in one run each.
+
+### What stands in the way of twice the limit
+
+The three paired runs take 2.4, 2.4 and 3.3 times their limit.
+
+1. **The uploads end at 1.5 to 3.2 s.** The host's tunnel carries 440 MB/s in both directions together, and less when the hypervisor takes its cores. Even with one copy instead of two they took 1.5 s
+   ([storm-upload-bound.md](storm-upload-bound.md)). The limit counts 0.35 s for them.
+2. **A replica needs 1.8 to 2.0 s of CPU time,** nearly half of it in the kernel, and 0.6 to 0.7 s must follow the last files part. The last machines lose 22 to 38% of their cores, and need twice as long for that.
+   The profile is flat. Much less work needs a replica that reads without the whole history, which is a new format.
+3. **Without caches, ready takes 2 to 3 times its floor.** The host sends almost no downloads during the uploads, and the read follows the last byte. In the third pair the files parts ended at 5.6 s against a floor of 3.4.
+4. **A watcher needs 5.4 to 5.7 s of CPU time,** half of it in the kernel. In one run, the last four machines lost 37 to 48% of their cores and had no idle ones. Their first watchers rejoined long before their last,
+   which probably shared the cores with the others' indexing; that was not measured.

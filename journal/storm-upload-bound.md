@@ -48,7 +48,8 @@ What remains is to take the downloads off the host's link, and to keep the prefa
 ## What stands in the way
 
 The limit of 0.3 s counts only sending, at the rate of 60 kB packets in one direction. With both directions the tunnel carries 430 to 450 MB/s, so the 558 MB of two copies take 1.25 s. The first uploads arrive after 0.2 s, and
-the last one needs 0.15 s more. That is 1.6 s on these machines.
+the last one needs 0.15 s more. That is 1.6 s on these machines. On others, where one follower replicated at only 50 to 75 MB/s, the host sent
+little more than one copy during the uploads, and they ended at 1.25 to 1.7 s.
 
 ## Wrong guesses
 

@@ -16,9 +16,7 @@ from support.local_cluster import Cluster
 THREAD = "project/thread"
 LIMIT_KIB = 1_300_000
 # `RAYON_NUM_THREADS` has the default of a machine with 32 cores.
-VARIABLES = {"RAYON_NUM_THREADS": "32"} | (
-    {"MALLOC_ARENA_MAX": "1"} if IS_CONTROL else {}
-)
+VARIABLES = {"RAYON_NUM_THREADS": "32"} | ({"MALLOC_ARENA_MAX": "1"} if IS_CONTROL else {})
 
 
 def compute_results():
@@ -34,9 +32,7 @@ def compute_results():
         reader = cluster.open_replica(THREAD, variables=VARIABLES)
         reader.try_method("sync")
         result = reader.try_method("read_files")
-        results.append(
-            str(result) if isinstance(result, Exception) else result["files"] == files
-        )
+        results.append(str(result) if isinstance(result, Exception) else result["files"] == files)
         reader.kill_process()
     return [True] * 3, results
 
